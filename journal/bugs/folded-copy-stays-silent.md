@@ -14,3 +14,5 @@
 **Cost.** A member who has heard the warning can hear it once more.
 
 **Tests.** `a_copy_rings_if_the_one_that_stood_for_it_is_corrected_before_she_hears_of_it`, and the one after it.
+
+**A bug in the first fix,** which a model found by testing it. The copy rang even if the desk's all-clear had already come by a third organizer. It now stays silent then.

@@ -1,6 +1,7 @@
 # Open: a shard of two stops if one clock is slow and the other relay reboots
 
 **Found** by a model that tested the relays. Two relays run well beside one slow clock, by the time that their logs show. When the relay with the right clock reboots, the shard stops until the other's is mended. No alert is lost.
+A shard of six stops in the same way after a power cut, while two replicas stay down and two of the other four are slow.
 
 **Cause.** The leader's log does not show how long the reboot took, and two clocks have no majority. Its follower would take the round, by its own log's time, but does not say so.
 

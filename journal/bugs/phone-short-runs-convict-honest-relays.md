@@ -10,6 +10,8 @@
 That takes five hours. We kept a limit because in a federation of two the pair is every replica, and could claim to be full for ever.
 A run waits up to 8 s for an audit before it is first current. A long queue of audits convicts only if the oldest is withheld, and otherwise no more are chosen.
 
-**Cost.** A run with an audit is current up to 8 s later, though its alerts are not delayed. On a link that never carries an audit in one run, it stays pending with its days' keys, until relays have pruned its pages.
+**Cost.** A run with an audit is current up to 8 s later, though its alerts are not delayed. On a link that never carries an audit in one run, it stays pending until relays have pruned its pages, and later audits wait behind it.
+
+**A bug in the first fix.** Such an audit also kept every day's keys, so a model that tested the fix recovered a deleted alert after three days. Keys now go after a day whatever is pending. The test is `an_audit_that_stays_pending_keeps_keys_for_a_day_at_most`.
 
 **Tests.** `runs_that_are_too_short_for_an_audit_convict_nobody`, and the three after it.

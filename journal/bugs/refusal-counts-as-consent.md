@@ -22,3 +22,5 @@ An export of people who are all unknown has nothing to be compared with. Asking 
 **Cost.** A few more lists raise a question, such as one with `No. 123` under `Subscriber number`. Importing an export looks each person up twice.
 
 **Tests.** The last five in the console's `tests/import/statuses.rs`, and `an_export_opts_out_by_what_she_changed_in_it_and_by_nothing_else`.
+
+**Bugs in the first fix,** which a model found by testing it. A phrase could end inside a word and cross a comma, so "North Block, Lister Road" asked about a blocklist. It must now be whole words of one clause. A row that was copied within an export also escaped the checks in a column that she had added.

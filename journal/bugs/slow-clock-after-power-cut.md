@@ -7,6 +7,8 @@
 
 **Fix.** The leader reckons as its followers do. A peer whose clock has never kept up since the leader's start counts as showing the time that most clocks show. One that has kept up still counts by its own, so a right clock can still refuse two that jump ahead.
 
+At first, keeping up was judged by most clocks too. A model that tested that found that two slow clocks among the first four of six then counted for good. A tie now goes to the later half.
+
 **Cost.** If three replicas of four reboot and two come back equally fast, the shard takes their time. Nothing tells that from one slow clock.
 
 **Test.** `nor_does_a_minority_of_slow_clocks_after_a_power_cut_everywhere`. [A shard of two](pair-stops-beside-slow-clock.md) can still stop.

@@ -53,7 +53,10 @@ pub fn contact_key(value: &str) -> Option<String> {
     if value.contains('@') {
         return Some(name_key(value));
     }
-    let digits = value.replace(['+', '-', '(', ')', ' '], "");
+    let digits = value.replace(
+        |it: char| it.is_whitespace() || "+-().\u{2010}\u{2011}\u{2013}".contains(it),
+        "",
+    );
     let end = digits.get(digits.len().checked_sub(PHONE_DIGITS)?..)?;
     (digits.bytes().all(|it| it.is_ascii_digit())).then(|| end.into())
 }

@@ -100,6 +100,7 @@ test("no piece of a number is dialled, and no neighbour is joined to one", () =>
     ["Apt 212 555-0142"],
     ["Door 12 212-555-0142"],
     ["Door 12 212 555 0142"],
+    ["Llame al 91 123 45 67 2 veces"],
     ["By May 03 212-555-0142"],
     ["020 7946 0018\n020 7946 0019", "tel:02079460018", "tel:02079460019"],
   ]));
@@ -109,7 +110,16 @@ test("an address ends at a mark outside ASCII, and stays text if its end is in d
     ["投票: https://example.org/vote，周五截止。", "https://example.org/vote"],
     ["（https://example.org）、www.example.org👈 now", "https://example.org/", "https://www.example.org/"],
     ["https://example.org/vote،غدا", "https://example.org/vote"],
+    ["https://example.org/?q=40°44′N https://example.org/form\u20112026"],
+    ["https://tenants\u2011union.example/vote"],
     ["https://example.org/año", "https://example.org/a%C3%B1o"],
     ["https://example.org/vote周五截止 www.example.org请看"],
     ["https://example.org/vote—it closes, https://example.org/tenant’s-rights, https://example.org/1\u20132"],
   ]));
+
+test("a number that is written in pairs does not take the next word's digits", () => {
+  const isRight = partsOf("+34 612 34 56 78 10 minutes before").every(
+    (it) => it.href !== "tel:+3461234567810",
+  );
+  assert.throws(() => assert(isRight, "open bug: number-takes-next-pair"), /open bug/);
+});

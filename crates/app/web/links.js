@@ -13,7 +13,7 @@ const GROUPS = String.raw`\(?\+?\d+\)?(?:(?:[ .-]|[ .-]?\(\d+\)[ .-]?)\d+)*`;
 const CANDIDATE = new RegExp(`(${ADDRESS})|(${UNIT})|(${AMERICAN})|${LOCAL}|${GROUPS}`, "giu");
 
 /** What makes a candidate the end of something else: a word, an amount, a mail address, a dialling code. */
-const JOINED_BEFORE = /([\p{L}\p{N}@/\\$€£*#=_+]|[\p{L}\p{N}][.-]|\d[,:])$/u;
+const JOINED_BEFORE = /([\p{L}\p{N}@/\\$€£*#=_+]|[\p{L}\p{N}][.\u00ad\u200b\u2010-\u2013-]|\d[,:])$/u;
 const JOINED_AFTER = /^([\p{L}\p{N}@%€*#_]|[.,:/-]\d)/u;
 /** Digits that only spaces and dashes keep apart from a candidate, and that may be more of it. */
 const DIGITS_BEFORE = /\d[\d\s()/\p{Cf}-]*$/u;
@@ -27,7 +27,7 @@ const OPENING_HOURS = /^ (24 ?h|24\/7|7 d[aí]|\d\d? ?[ap]\.?m\b)/i;
 const UNSPACED =
   /[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]/u;
 /** A mark that may be inside an address, or inside a sentence. */
-const MAY_GO_ON = /^[\p{Pd}’·。．\u00ad\u200b-\u200d\u2060][a-z]/iu;
+const MAY_GO_ON = /^[^\p{ASCII}\s，、；：！？（）「」【】،؛“”«»\u202a-\u202e][a-z\d]/iu;
 
 /** The text with plain spaces, dashes and brackets. Each character keeps its place. @param {string} text */
 const plain = (text) =>
@@ -88,7 +88,7 @@ function number(found, before, after) {
   const last = / \d\d?$/.exec(found);
   const text = last && OPENING_HOURS.test(last[0] + after) ? found.slice(0, last.index) : found;
   // A short group after a long one may be the number's end, or the sentence's next word.
-  if (/\d{3} \d\d?$/.test(text) || mayBeAPiece(text, before, found.slice(text.length) + after))
+  if (/\d{3} \d\d?$|\d\d \d$/.test(text) || mayBeAPiece(text, before, found.slice(text.length) + after))
     return undefined;
   const isDate = /^\d\d?([.-])\d\d?\1\d{4}|^\d{4}-\d\d-\d\d/.test(text);
   const isAmount = /^\d{1,3}(\.\d{3})+$| 000$/.test(text);

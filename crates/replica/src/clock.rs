@@ -33,7 +33,7 @@ pub(crate) struct ShardClock {
     off_since_ms: Option<u64>,
     /// Our clock has been level with a majority's since the start.
     pub was_right: bool,
-    /// The peers whose clocks have reached most others' since the start.
+    /// The peers whose clocks have reached half of all since the start.
     kept_up: BTreeSet<RelayId>,
     /// The latest time that two clocks have ever reached together.
     seconded: Option<Now>,
@@ -126,7 +126,9 @@ impl ShardClock {
         let off = self.wall_ms(now).abs_diff(now.wall_ms) > tolerance_ms;
         self.was_right |= !off && self.readings.len() + 1 >= majority.max(2);
         if self.readings.len() + 1 >= majority {
-            let least_ms = self.most_ms(now).saturating_sub(tolerance_ms);
+            // In a tie it takes the later half, since one that has kept up counts for good.
+            let half_ms = self.reached_ms(self.readings.len() / 2 + 1, now);
+            let least_ms = half_ms.saturating_sub(tolerance_ms);
             let level = (self.readings.iter()).filter(|it| it.1.wall_ms_at(now) >= least_ms);
             self.kept_up.extend(level.map(|it| *it.0));
         }

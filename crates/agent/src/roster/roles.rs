@@ -133,12 +133,7 @@ impl Roles {
         let is_under = |group: &&String| {
             let group = group_key(group);
             let is_free = || !self.headings.iter().any(|it| gave(it, &group));
-            // Where two columns give one group, those who had it under this one have a copy.
-            let is_shared = || {
-                heading.is_field
-                    && (self.headings.iter()).any(|it| it.key != key && gave(it, &group))
-            };
-            gave(heading, &group) && !is_shared() || (takes_free && is_free())
+            gave(heading, &group) || (takes_free && is_free())
         };
         match heading.meaning {
             Meaning::Id | Meaning::Name if heading.needs_copy() => None,

@@ -96,7 +96,8 @@ impl Edits {
         match self.columns.get(column).filter(|_| row.is_exported()) {
             None => Standing::New,
             Some(_) if !self.has_known => Standing::Unchanged,
-            Some(_) if has(&self.strangers) => Standing::Unknown,
+            Some(it) if has(&self.strangers) && it.is_known => Standing::Unknown,
+            Some(_) if has(&self.strangers) => Standing::New,
             Some(it) if has(&it.changed) || !(it.is_known || it.changed.is_empty()) => {
                 Standing::New
             }

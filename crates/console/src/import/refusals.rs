@@ -2,51 +2,20 @@
 //!
 //! Case, accents, spaces and punctuation make no difference, and nor does the length of the text.
 
+use std::sync::LazyLock;
+
 use lantern_agent::search_key;
 
 use super::dates;
 
-/// Each counts where it begins a word, and may span several.
-const PHRASES: [&str; 38] = [
-    "unsubscrib",
-    "unsubbed",
-    "optedout",
-    "optout",
-    "optsout",
-    "optingout",
-    "donotcontact",
-    "dontcontact",
-    "donotsend",
-    "dontsend",
-    "donottext",
-    "donttext",
-    "donotmessage",
-    "donotnotify",
-    "nottobecontacted",
-    "noalerts",
-    "nomorealerts",
-    "nomoremessages",
-    "noconsent",
-    "consentwithdrawn",
-    "withdrewconsent",
-    "blocklist",
-    "blacklist",
-    "suppressed",
-    "markedasspam",
-    "spamcomplaint",
-    "removeme",
-    "repliedstop",
-    "textedstop",
-    "stopalerts",
-    "stopsending",
-    "debaja",
-    "desuscri",
-    "desinscri",
-    "listanegra",
-    "nocontactar",
-    "noquiererecibir",
-    "nodesearecibir",
-];
+/// Each is one or more whole words of a clause.
+const PHRASES: &str = "unsub unsubbed optedout optout optouts optsout optingout donotcontact dontcontact donotsend \
+    dontsend donottext donttext donotmessage donotnotify nottobecontacted nomorealerts nomoremessages noconsent \
+    consentwithdrawn withdrewconsent blocklisted blacklisted suppressed markedasspam spamcomplaint removeme \
+    repliedstop textedstop stopalerts stopsending debaja listanegra nocontactar noquiererecibir nodesearecibir";
+static PHRASE_LIST: LazyLock<Vec<&str>> = LazyLock::new(|| PHRASES.split(' ').collect());
+/// These may have any ending.
+const STEMS: [&str; 3] = ["unsubscri", "desuscri", "desinscri"];
 const CLAUSE_ENDS: [char; 4] = [',', ';', '|', '\n'];
 /// A question quotes no more of a cell than this.
 pub const QUOTED_BYTES: usize = 100;
@@ -78,14 +47,19 @@ pub fn find(text: &str, baja: Baja) -> Vec<&str> {
         let has = |wanted: &str| (0..count).any(|it| word(it) == wanted);
         let is_alone = |nth: usize| {
             let rest = own.get(1).map(|it| &clause[it.1 - clause_start..]);
-            let is_date = |it: &str| !it.contains(char::is_alphabetic) || dates::read(it).is_some();
-            nth == 0 && rest.is_none_or(is_date)
+            nth == 0 && rest.is_none_or(|it| dates::read(it).is_some())
         };
         let refuses = |&nth: &usize| match (word(nth), baja) {
             ("stop" | "stopall", _) | ("baja", Baja::Alone) if is_alone(nth) => true,
             ("baja", Baja::Anywhere) => !has("planta"),
-            ("unsub", _) => true,
-            _ => (PHRASES.iter()).any(|it| letters.all[own[nth].0..].starts_with(it)),
+            ("blocklist" | "blacklist", _) => true,
+            _ => {
+                let (start, rest) = (own[nth].0, &letters.all[own[nth].0..end]);
+                let ends_a_word =
+                    |at: usize| at == end || own.binary_search_by_key(&at, |it| it.0).is_ok();
+                let is_whole = |it: &&str| rest.starts_with(it) && ends_a_word(start + it.len());
+                STEMS.iter().any(|it| rest.starts_with(it)) || PHRASE_LIST.iter().any(is_whole)
+            }
         };
         found.extend((0..count).find(refuses).map(|nth| {
             let is_long = clause.len() > QUOTED_BYTES;

@@ -292,6 +292,10 @@ fn a_refusal_is_found_however_it_is_punctuated_and_wherever_it_stands() {
             "Stop the sale",
             "Adopt outreach",
             "Unsubsidized",
+            "North Block, Lister Road",
+            "Block List A",
+            "Stop 4",
+            "Remove metal",
         ] {
             assert_eq!(opted_out(&file(value), ""), [false; 2], "{value}");
         }

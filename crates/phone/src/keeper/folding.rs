@@ -13,22 +13,26 @@ use super::inbox::Inbox;
 use super::people::People;
 
 impl Inbox {
+    /// Every version and copy of the same writer's alert.
+    fn of_origin(&self, alert: &Alert) -> impl Iterator<Item = &Alert> + use<'_> {
+        let from = (alert.origin(), (OrganizerId(0), 0, AlertId(0)));
+        (self.origins.range(from..))
+            .take_while(move |it| it.0 == from.0)
+            .filter_map(|it| self.get(&it.1))
+    }
+
     fn twins<'a>(
         &'a self,
         people: &'a People,
         alert: &'a Alert,
     ) -> impl Iterator<Item = &'a Alert> {
         let is_corrected = |it| !self.corrections(people, it).is_empty();
-        let from = (alert.origin(), (OrganizerId(0), 0, AlertId(0)));
-        (self.origins.range(from..))
-            .take_while(move |it| it.0 == from.0)
-            .filter_map(|it| self.get(&it.1))
-            .filter(move |it| {
-                it.says_the_same_as(alert)
-                    && !self.is_blocked(it)
-                    && !self.is_blocked(alert)
-                    && is_corrected(it) == is_corrected(alert)
-            })
+        self.of_origin(alert).filter(move |it| {
+            it.says_the_same_as(alert)
+                && !self.is_blocked(it)
+                && !self.is_blocked(alert)
+                && is_corrected(it) == is_corrected(alert)
+        })
     }
 
     pub(super) fn is_repeat(&self, alert: &Alert) -> bool {
@@ -73,9 +77,19 @@ impl Inbox {
                 && self.corrections(people, it).is_empty()
         });
         let heirs = copies.filter_map(|it| self.folded_into(people, it).next());
+        let heirs = heirs.filter(|it| !self.is_outdated_elsewhere(people, it));
         let heirs = Vec::from_iter(heirs.map(Alert::identity));
         heirs.iter().for_each(|it| _ = self.repeats.remove(it));
         heirs
+    }
+
+    /// Whether the writer's last correction has come by another way, and has other words.
+    fn is_outdated_elsewhere(&self, people: &People, alert: &Alert) -> bool {
+        self.of_origin(alert).any(|it| {
+            it.corrects.is_some()
+                && it.text != alert.text
+                && self.corrections(people, it).is_empty()
+        })
     }
 
     /// The alert under which a repeat is listed. People who share the phone each keep their own.

@@ -88,7 +88,9 @@ impl Audits {
             return cursor_ms;
         }
         let oldest_ms = (self.pending.iter()).fold(cursor_ms, |ms, it| ms.min(it.page_ms));
-        oldest_ms.saturating_sub((DOUBTED_PAGES * settings.page_gap_ms()).min(RATCHET_MS))
+        // An audit that her link never carries must not keep old keys for a thief.
+        (oldest_ms.saturating_sub(DOUBTED_PAGES * settings.page_gap_ms()))
+            .max(cursor_ms.saturating_sub(RATCHET_MS))
     }
 
     /// Forgets the days whose keys are gone. Returns whether there were any.

@@ -237,3 +237,20 @@ fn a_warning_that_returns_after_an_all_clear_rings_again() {
         assert!(member.listed().contains(&"Leave 1+0".into()));
     }
 }
+
+#[test]
+fn a_copy_that_the_writer_has_put_right_does_not_ring_for_an_organizers_own_correction() {
+    let mut member = Member::new();
+    assert!(member.rings(NORTH, 0, "Leave") && !member.rings(SOUTH, 0, "Leave"));
+    assert!(member.rings(DESK, 1, "Clear"));
+    let mut hers = copy(NORTH, 1, "Not here");
+    hers.passing = Passing::Own;
+    member.town.send_content(NORTH, 0, hers);
+    member.town.publish(1);
+    let events = member.town.read(&mut member.state, None);
+    assert!(
+        !events
+            .iter()
+            .any(|it| matches!(it, Event::Shown(it) if it.alert.text == "Leave"))
+    );
+}

@@ -95,3 +95,16 @@ fn a_pair_goes_on_beside_a_slow_clock_when_the_other_reboots() {
     let goes_on = world.publish(20, 60_000).is_ok();
     assert!(goes_on, "open bug: pair-stops-beside-slow-clock");
 }
+
+#[test]
+fn two_slow_clocks_of_six_hold_nothing_up_once_a_fifth_replica_is_back() -> Outcome {
+    let mut world = running_among(6, 1);
+    world.publish(4, 10_000).unwrap();
+    (0..6).for_each(|it| world.cut_power(it));
+    world.run_for(15_000)?;
+    (2..4).for_each(|it| world.machines[it].clock_error_ms = -HOUR_MS);
+    (0..4).for_each(|it| world.start(it));
+    world.run_for(8_000)?;
+    world.start(4);
+    world.publish(2, 10_000).map(drop)
+}

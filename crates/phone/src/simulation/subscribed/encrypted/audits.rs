@@ -314,3 +314,14 @@ fn a_days_keys_go_once_no_audit_could_need_them() {
         assert_eq!(trial.state.member.first_day_ms(), Some(day_ms));
     }
 }
+
+#[test]
+fn an_audit_that_stays_pending_keeps_keys_for_a_day_at_most() {
+    let (world, trial) = with_pending_audit(3);
+    let (audits, settings) = (&trial.state.record.audits, &world.local.directory.settings);
+    let later_ms = world.now_ms() + 3 * RATCHET_MS;
+    assert_eq!(
+        audits.doubted_since_ms(later_ms, settings),
+        later_ms - RATCHET_MS
+    );
+}
