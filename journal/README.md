@@ -105,8 +105,10 @@ These ten explain today's design, in the order in which to read them.
 | [Keeping a surge out of an offer's timing](offer-timing.md) | 0.1.0 | Stands |
 | [One owner of a column's fate](one-owner-of-a-column.md) | 0.6.0 | Stands |
 | [The largest agent at the light pace](largest-agent.md) | 0.6.0 | Stands |
-| [An agent on a thin link](thin-links.md) | 0.4.0 | Stands |
+| [An agent on a thin link](thin-links.md) | 0.4.0 | In part: [thin-links-and-channels](thin-links-and-channels.md) |
 | [A thin link at the light pace](thin-links-and-channels.md) | 0.6.0 | Stands |
+| [A budget for real work](budget-for-real-work.md) | 0.9.0 | Stands |
+| [Letting a short alert pass a long one](short-before-long.md) | 0.9.0 | Stands |
 | [Untying the agent](untying-the-agent.md) | 0.8.0 | Stands |
 | [What an agent sends and receives](traffic.md) | 0.4.0 | In part: [own-receipts](own-receipts.md) |
 | [One table of columns](table-of-columns.md) | 0.3.0 | Replaced: [one-owner-of-a-column](one-owner-of-a-column.md) |
@@ -131,6 +133,9 @@ These ten explain today's design, in the order in which to read them.
 | [An import's guess may only raise a question](import-asks.md) | 0.5.0 | In part: [import-rules](import-rules.md) |
 | [An import shows all that it does, and doubts what is below a gap](import-shows-all.md) | 0.6.0 | In part: [import-rules](import-rules.md) |
 | [One alert to any audience, in several texts](mixed-audiences.md) | 0.4.0 | In part: [partial-audiences](partial-audiences.md) |
+| [Judging a desk's alerts](judging-a-desks-alerts.md) | 0.9.0 | Stands |
+| [How rules and tokens hold groups and fields](names-in-rules-and-tokens.md) | 0.9.0 | Stands |
+| [Values that an import leaves behind](outdated-values.md) | 0.9.0 | Stands |
 | [Making "saved" mean that the right people can read it](right-recipients.md) | 0.3.0 | In part: [who-may-have-it](who-may-have-it.md) |
 | [A series of corrections is one thing](series.md) | 0.5.0 | In part: [revisions](revisions.md) |
 | [A merged alert keeps its values](kept-values.md) | 0.7.0 | Replaced: [merged-snapshots](merged-snapshots.md) |
@@ -189,6 +194,7 @@ These ten explain today's design, in the order in which to read them.
 | [How a front weighs, takes in and passes on questions](encrypted-reads-at-the-front.md) | 0.8.0 | Stands |
 | [The phone's side of encrypted reads](auditing-encrypted-reads.md) | 0.8.0 | Stands |
 | [Keeping questions on disk](questions-on-disk.md) | 0.8.0 | Stands |
+| [Going back to the pair that holds her question](going-back-to-her-pair.md) | 0.9.0 | Stands |
 | [Why a crowd's backlogs follow a circular scan, and not trains](encrypted-backlogs.md) | 0.8.0 | Stands |
 
 ### Subscriptions and light reads
@@ -269,6 +275,7 @@ These ten explain today's design, in the order in which to read them.
 | [Fuzzing the decoders](fuzzing.md) | 0.3.0 | Stands |
 | [The time that the tests take](test-time.md) | 0.4.0 | Stands |
 | [Tests that failed now and then](tests-that-failed-now-and-then.md) | 0.8.0 | Stands |
+| [The stages of CI](stages-of-ci.md) | 0.9.0 | Stands |
 | [Checking an altered relay from outside](checking-an-altered-relay.md) | 0.3.0 | Replaced: [checking-the-rota](checking-the-rota.md) |
 
 ## Records

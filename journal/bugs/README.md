@@ -5,39 +5,49 @@ A prefix such as K14 or N43 is the number that the bug had in the list of its da
 
 ## Open
 
-Each has a test that is expected to fail. [Known issues](../../docs/known-issues.md) says whom it affects and what to do.
+Most have a test that is expected to fail. [Known issues](../../docs/known-issues.md) says whom it affects and what to do.
 
 ### Imports and the roster
 
 - [A junk row that is like a member's in every cell is imported](junk-like-a-member.md)
 - [Applicants whose ids are like another block's become members](applicants-like-a-block.md)
 - [A long code that Excel has cut is imported if others in its column are whole](cut-code-among-whole.md)
-- [Someone who opted out and was removed can return under a new id](removed-leaver-returns.md)
 - [A leave can still be lost if every copy is](leave-outlasted.md)
 - [A leave posts several codes at once (partly fixed)](leave-posts-in-a-burst.md)
 - [A reboot before the first run shows the day of her slip (partly fixed)](slip-date-shows-after-reboot.md)
 - [A stolen store opens replies of any age](old-replies-open-to-a-thief.md)
+- [Two columns that give the same groups are confused](columns-share-groups.md)
+- [Nobody is told of a leave that every relay discards](discarded-leave-goes-unnoticed.md)
+- [An export waits in a temporary file that is not encrypted](export-spooled-in-the-clear.md)
+- [A join or leave that fails still changes the phone's settings](failed-join-turns-posting-on.md)
+- [An agent can act on a second answer while an old first one is out of reach](old-code-has-too-few-copies.md)
+- [An opt-out from release 0.3.0 is missed under other capitals](old-opt-out-in-other-capitals.md)
+- [An answer that names one date opts out everyone with a date](one-date-opts-out-all.md)
+- [The second of two sheets of new codes makes the first one's count as old](second-sheet-outdates-first.md)
 
 ### Corrections, edits and scheduled alerts
 
 - [A scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
 - [A wrong clock still dates an offline correction if no relay tells of the other copy](unheard-copy-wrong-clock.md)
-- [A folded copy stays silent when the one that stood for it is corrected](folded-copy-stays-silent.md)
-- [A desk's languages are matched by name](languages-by-name.md)
-- [A correction that expires before it is passed on leaves the earlier text](expired-correction-leaves-text.md)
-- [A restored agent passes on what she had cancelled](restore-passes-on-cancelled.md)
-- [A restored agent leaves out a correction of another kind](restore-misses-other-kind.md)
+- [Smaller faults of the console](console-smaller-gaps.md)
+- [A correction takes the mark of a version that was queued and never left](queued-mark-is-inherited.md)
+- [A renamed language changes which text other organizers' members get](renamed-language-misleads-followers.md)
+- [A version with the id of one that she had deleted was dropped](same-id-as-deleted.md)
 
 ### The agent: sending
 
 - [In a city, a lone alert is not saved within 10 s](lone-alert-waits-its-turn.md)
-- [A short urgent alert waits behind a long one](short-waits-behind-long.md)
 - [An agent that is seldom awake falls behind with receipts](sleeper-falls-behind.md)
-- [An agent stays slow long after a stall](thin-after-a-stall.md)
 - [K25: a backlog took far longer than its bytes need](slow-backlog.md)
 - [An agent reads a whole mailing before it sends](slow-start-in-a-mailing.md)
 - [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
 - [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
+- [`lantern org` exits with 0 when its output is closed](broken-pipe-passes-for-success.md)
+- [On a busy host, public pages showed who sent](busy-host-shows-who-sends.md)
+- [An agent with a round trip of over 2 s sends nothing](long-round-trip-sends-nothing.md)
+- [An agent that has lost its last receipts misses a rollback](lost-receipts-hide-a-rollback.md)
+- [A repair takes back alerts that it did not touch](repair-unsaves-delivered.md)
+- [A repeat can call a recipient unknown](repeat-calls-removed-unknown.md)
 
 ### Backups, restores and handovers
 
@@ -45,17 +55,45 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 - [A restore forgets alerts that were accepted after the backup](restore-forgets-accepted.md)
 - [After a fast clock, a restore asked for two reviews (partly fixed)](second-review.md)
 - [A correction misses someone whom only the other copy had in the audience](other-copys-audience.md)
+- [An ordinary alert waits behind the notices of a restore](alert-waits-behind-notices.md)
+- [A crash can leave an empty backup or key on a FAT stick](crash-leaves-empty-file.md)
+- [A correction that a restore lost outranks the desk's (open)](lost-correction-outranks-desk.md)
+- [A new device key does not stop a thief from reading a desk's alerts](new-key-keeps-followers-secrets.md)
+- [After a restore, a copy that goes again to only some hides the others who have it (open)](remade-copy-ends-doubt.md)
+- [An old enrolment that a restore forgets gets no warning](restore-forgets-member-unwarned.md)
+- [`PUT /settings` clears a setting that it does not name](settings-put-clears-the-other.md)
 
 ### Phones: reading and showing alerts
 
 - [A light reader with no team waits once her spare data is used](light-spare-data-runs-out.md)
 - [Replicas that lack a page hide the one that has it](old-disks-hide-holders.md)
 - [Touching an old notification can show the app's server that she had one](old-notification-fetches-worker.md)
-- [A range is taken for a telephone number](range-is-dialled.md)
 - [A phone whose change of keys was set aside needs the true folder (partly fixed)](set-aside-keys-need-folder.md)
 - [A phone says CUT OFF while its shard is only slow](slow-shard-says-cut-off.md)
 - [Two fronts that dawdle in turn make an old backlog late](two-dawdlers.md)
 - [After a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
+- [Her answer can be taken for weaker terms than she read](answer-names-no-terms.md)
+- [Smaller faults of the app's screens and notifications](app-hides-or-overdoes.md)
+- [The app's default reads depend on WebSockets](app-needs-websockets.md)
+- [A closed app can lose its wake-ups, and tells nobody](closed-app-goes-deaf.md)
+- [After a crash, a phone's `Page` events skip pages](crash-skips-page-events.md)
+- ["Delete all for Cara" takes alerts that were for Eli too](delete-all-takes-housemates.md)
+- [A choice of whole reads at the whole pace is forgotten](early-choice-of-whole-reads-forgotten.md)
+- [A phone says too late that it is cut off when pages have just become faster](faster-pace-delays-cut-off.md)
+- [Replaced relays that reach no present one can make a phone current](former-relays-pass-for-current.md)
+- [Beside a frozen tab, a notification may stay for good, since its fix is unproved](frozen-tab-strands-notification.md)
+- [Killed runs that carry under 160 pages reach no old alert (open)](killed-within-the-lookback.md)
+- [A late audit finds the keys of withheld alerts erased](late-audit-finds-keys-erased.md)
+- [A member of many organizers takes more data than she agreed to](many-organizers-exceed-agreed-data.md)
+- [A number that is written in pairs takes the next two digits](number-takes-next-pair.md)
+- [A new phone got nothing while no pair could answer (partly fixed)](operator-new-phone-never-falls-back.md)
+- [On a thin link a light reader's new alerts waited behind her backlog](phone-backlog-delays-new-alerts.md)
+- [On a slow uplink a one-off run gets no alert (open)](phone-once-starves-on-thin-uplink.md)
+- [In a small federation, most replicas see a new phone's address](small-federation-sees-address.md)
+- [A used or withdrawn link says "Joining…" for ever](spent-link-says-joining.md)
+- [Two lying relays can withhold an alert from an encrypted reader](two-liars-withhold-an-alert.md)
+- [What a wake-up costs and shows](wake-ups-cost-and-show.md)
+- [One wrong answer costs a phone up to 32 whole pages](wrong-voucher-costs-a-run.md)
 
 ### Phones: clocks
 
@@ -72,6 +110,19 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 - [Relays see about how many organizers she follows](front-counts-organizers.md)
 - [Phones behind a few addresses overfill the links, and the pace stays](few-addresses-overfill.md)
 - [One address can lower the pace while relays are down](one-address-lowers-pace.md)
+- [A relay admits more encrypted readers than it has time for](crowd-overshoots-a-relay.md)
+- [Phones that are opened together choke a link that they share (open)](crowd-shared-link-chokes.md)
+- [A short cut keeps a shared link full for minutes (open)](crowd-shared-link-outage-lasts.md)
+- [Some crowds are not told to wait](crowd-without-notices.md)
+- [A question that the disk had no time for is never stored](dropped-question-stays-unstored.md)
+- [Anyone on her path can tell a phone that a relay is full](forged-notice-turns-away.md)
+- [One address's encrypted fetches can hold up everybody's](greedy-runs-starve-wakeups.md)
+- [A new layout fills the relays' memory for questions](new-layout-fills-question-memory.md)
+- [A relay that is short of time makes a morning's backlogs lose whole turns](slow-scan-loses-turns.md)
+- [Strangers can keep the scan of old pages behind](strangers-hold-scans-back.md)
+- [Strangers on many networks can keep newcomers waiting](strangers-stall-the-door.md)
+- [Four relays of six have no room for all questions](two-dead-relays-fill-question-memory.md)
+- [One address's uploads can stop every fetch](uploads-starve-fetches.md)
 
 ### Replication: leaders, disks and liars
 
@@ -90,6 +141,12 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 - [One liar and a partition fork a shard of three or five](fork-by-a-liar.md)
 - [Among four replicas, a liar and a lost disk together fork a shard](liar-and-lost-disk.md)
 - [A page that a liar sends in two terms waits for an election](one-page-in-two-terms.md)
+- [A knock from a fast clock held a replica's reserved place](future-knock-holds-place.md)
+- [K13: a lone replica with an old disk gave used numbers to new pages](lone-replica-old-disk.md)
+- [A shard of two stops if one clock is slow and the other relay reboots](pair-stops-beside-slow-clock.md)
+- [Relays that are short of processor time make alerts late](starved-relays-make-fewer-pages.md)
+- [A shard whose relays were all copied to new machines waited for a repair](whole-move-awaits-repair.md)
+- [A liar that withholds one page can hide its fork (open)](withheld-page-hides-a-fork.md)
 
 ### Replication: replacing and adding relays
 
@@ -101,6 +158,14 @@ Each has a test that is expected to fail. [Known issues](../../docs/known-issues
 
 - [Mending clocks that were ahead undid a revocation](mended-clocks-undo-revocation.md)
 - [A revocation can lose its ten seconds with no question](revocation-comes-early.md)
+- [Nothing asks for a repair when every disk of a shard is empty](all-disks-lost-asks-no-repair.md)
+- [An organizer whose offers are all late counts as up](late-offers-count-as-sending.md)
+- [A version of the directory that was outvoted silences the agents that took it](outvoted-version-silences-agents.md)
+- [One of two replicas cannot be replaced at its own address](pair-cannot-keep-address.md)
+- [Push services that the host cannot serve well](push-services-limit-the-host.md)
+- [A repair of lost disks does not say that it made pages void (partly fixed)](repair-hides-void-pages.md)
+- [`fed status` succeeds although a relay says that it is in trouble](status-ignores-relays-problems.md)
+- [Every check passes while no encrypted read can be answered](status-misses-unreadable-shard.md)
 
 ## Fixed
 
@@ -191,6 +256,14 @@ These were fixed, or went with the design that had them. An entry may still call
 - [The wrong column was taken for ids, with no question](wrong-id-unasked.md)
 - [A join seemed lost around a reboot of all relays (no bug)](join-behind-a-cut-off.md)
 - [A list with any new column was refused while an alert was scheduled](upgrade-new-column-is-refused.md)
+- [An import stored a rounded code, refused a real one, or left someone in her old block](import-keeps-wrong-values.md)
+- [An import's preview did not say that an alert keeps its values](import-preview-hides-kept-values.md)
+- [An import stored live invitations, which a roster token could read](invitations-on-the-roster.md)
+- [A new column took every member's language away](new-column-takes-the-language.md)
+- [A new token inherited a revoked one's keys and alerts](new-token-inherits.md)
+- [A refusal in a list counted as consent](refusal-counts-as-consent.md)
+- [Someone who opted out and was removed could return under a new id](removed-leaver-returns.md)
+- [A rule or a token lost its group without a question](rules-and-tokens-lose-their-groups.md)
 
 ### Corrections, edits and scheduled alerts
 
@@ -261,6 +334,31 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A correction mixed up two columns after one took the other's name](reused-column-name.md)
 - [A release sent values that she had not been shown](release-takes-unseen-values.md)
 - [Erasing an alert that had no snapshot let a correction take today's values](erased-alert-without-snapshot.md)
+- [A ballot went with the last vote's code](ballot-with-last-votes-code.md)
+- [A correction sent braces for a code, or could not send braces at all](braces-in-corrections.md)
+- [A cancelled correction gave the next vote's codes to a later one](cancelled-values-are-sent.md)
+- [A desk's correction missed some who had the alert](desk-correction-misses-holders.md)
+- [A drop was forgotten along with its text](drop-forgotten-with-text.md)
+- [Erasing a version changed whether the next was passed on](erasing-forgets-the-mark.md)
+- [A correction that expired before it was passed on left the earlier text](expired-correction-leaves-text.md)
+- [A folded copy stayed silent when the one that stood for it was corrected](folded-copy-stays-silent.md)
+- [A follower took an outranked correction for the last word](follower-passes-on-outranked.md)
+- [A desk's languages were matched only by name](languages-by-name.md)
+- [A copy after one that never went began a series of its own](later-copy-leaves-series.md)
+- [Two texts for one renamed language stopped a warning](merged-language-blocks-followers.md)
+- [A desk's words went a second hop as the follower's own](passed-on-twice.md)
+- [A private note took the mark of a version that never went](private-note-inherits-mark.md)
+- [The rate went to the alerts that were read first](rate-follows-reading-order.md)
+- [A roster token could rewrite a scheduled alert](renaming-rewrites-an-alert.md)
+- [Renaming a language stopped all of a desk's alerts](renaming-stops-a-desk.md)
+- [A second invitation in the console reset her rule](renewal-resets-rule.md)
+- [A warning that returned after an all-clear made no sound](repeated-warning-stays-silent.md)
+- [A restored agent left out a correction of another kind](restore-misses-other-kind.md)
+- [A restored agent passed on what she had cancelled or dropped](restore-passes-on-cancelled.md)
+- [A text for the desk's staff went to followers as a language](staff-text-leaves-desk.md)
+- [A thief's alert was booked to the desk's new key](thief-booked-to-new-key.md)
+- [A copy that reached nobody counted as one that had gone](unsent-copy-counts-as-gone.md)
+- [A follower that woke up sent a revoked desk's alert](woken-follower-sends-revoked.md)
 
 ### The console
 
@@ -338,6 +436,12 @@ These were fixed, or went with the design that had them. An entry may still call
 - [With a committee, a starved agent misses tries (closed)](starved-agent-misses-tries.md)
 - [K16: on a busy machine an agent saves almost nothing](starved-agent.md)
 - [With a committee, an agent waits after a crash (closed)](wait-after-crash.md)
+- [A token after "bearer" in lower case got 401](lowercase-bearer.md)
+- [A script was told the wrong thing about someone whom it named](named-and-not-reached.md)
+- [A short alert waited behind a long one](short-waits-behind-long.md)
+- [An agent that slept missed a rollback of the relays](sleeping-agent-misses-rollback.md)
+- [Beside a slow leader, or behind one slow path, an agent saved nothing](slow-relay-starves-thin-agent.md)
+- [An agent stayed slow long after a stall](thin-after-a-stall.md)
 
 ### The agent: its store and clock
 
@@ -441,7 +545,6 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A false claim of pruning made a phone skip the oldest kept page](false-pruning-skips-a-page.md)
 - [A first join agreed to light reads without always saying so](first-join-agrees-unsaid.md)
 - [A returning phone called a new alert expired, after clocks had been ahead](fresh-alert-called-expired.md)
-- [Beside a frozen tab, a notification can stay for good](frozen-tab-strands-notification.md)
 - [A join showed that it was for a new organizer](guards-join-shows-new-organizer.md)
 - [Replicas that restarted in quick waves made a subscriber late](hasty-waves.md)
 - [A phone that was killed forgot the spare data that it had spent](kills-refill-spare-data.md)
@@ -475,7 +578,6 @@ These were fixed, or went with the design that had them. An entry may still call
 - [Small faults in People and imports](people-small-faults.md)
 - [New: a repair left a phone past the log's end, or on a dead branch](phone-after-repair.md)
 - [New: a phone that was away while its shard moved kept asking the old replica](phone-away-after-move.md)
-- [On a thin link a light reader's new alerts waited behind her backlog](phone-backlog-delays-new-alerts.md)
 - [Behind a cache, light pages were never read, and nothing said why](phone-cache-stops-at-light-pace.md)
 - [N102: a returning phone said `REVOKED` of a listed organizer](phone-false-revoked.md)
 - [After N61: one stall in a long backlog left a running phone cut off](phone-held-up.md)
@@ -511,7 +613,6 @@ These were fixed, or went with the design that had them. An entry may still call
 - [The command line refuses a link with a tracking parameter](reports-tracked-link-on-command-line.md)
 - [Files with fixed dates hid an upgrade](reports-upgrade-with-fixed-dates.md)
 - [A running phone never said UNREADABLE](run-never-says-unreadable.md)
-- [A version with the id of one that she had deleted was dropped](same-id-as-deleted.md)
 - [The phone dropped the second of two versions with one id](same-id-twice.md)
 - [A federation of one cooperative could not grow to three](shared-pair-cannot-grow.md)
 - [Short runs behind a cache never read their backlog](short-runs.md)
@@ -529,6 +630,13 @@ These were fixed, or went with the design that had them. An entry may still call
 - [After a slow stop, a phone reported none of the pages that it had missed](record-slow-stop-skips-page-events.md)
 - [A relay that was cut off at a change of pace held phones back](lone-relay-at-a-change-of-pace.md)
 - [A phone stopped uploading a question that every front had lost twice](question-never-uploaded-again.md)
+- [Runs that were killed, and tabs that were closed, never reached old alerts](phone-killed-runs-never-reach-old-alerts.md)
+- [No fallback began while the other replicas were dead](phone-no-fallback-beside-dead-replicas.md)
+- [Audits that a short run could not finish convicted honest relays](phone-short-runs-convict-honest-relays.md)
+- [Turning quiet hours off saved her other choices too](quiet-off-saves-all.md)
+- [A tap dialled a wrong number, or opened another page](range-is-dialled.md)
+- [A version that was signed and not published cut phones off](record-unpublished-version-cuts-off.md)
+- [Five places where the app or the console said too little, or the wrong thing](screens-that-said-too-little.md)
 
 ### Phones: clocks
 
@@ -594,8 +702,10 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A full relay refused the partners that it needed](partners-wait-with-phones.md)
 - [A recorded handshake held a replica's reserved places](copied-knock.md)
 - [Dozing phones were late in a crowd, and after all relays restarted](dozing-in-a-crowd.md)
-- [A knock from a fast clock held a replica's reserved place](future-knock-holds-place.md)
 - [One slow relay slowed every copy in its shards](one-slow-uplink-slows-every-copy.md)
+- [After a restart, phones uploaded questions that relays had on disk](crowd-restart-uploads-again.md)
+- [A rolling restart drove phones to the last relay](crowd-rolling-restart-herds-phones.md)
+- [A relay's link to itself was made only once](own-link-made-once.md)
 
 ### Light reads, which subscriptions replaced
 
@@ -627,7 +737,6 @@ These were fixed, or went with the design that had them. An entry may still call
 - [N82: on a rota, an agent that could not reach the leader saved nothing](leader-cut-from-agent.md)
 - [N78, N89: a leader that did its shard no good kept the lead](leader-that-cannot-hand-over.md)
 - [On a rota, a leader that had lost an agent and a replica kept the lead](leader-without-agent.md)
-- [K13: a lone replica with an old disk gave used numbers to new pages](lone-replica-old-disk.md)
 - [K14, K15, K17, K18, K22: what was then open in replication](open-replication.md)
 - [A replica that resumed from a pause called its old head current](paused-says-current.md)
 - [K15: two seats can fake a hash in a committee's receipt (gone with the committee)](short-receipt-hashes.md)
@@ -651,7 +760,9 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A replica that had missed false clocks could not catch up](returning-replica-refuses-future-entries.md)
 - [A test's lying leader withheld nothing from its followers](hoarding-leader-hoarded-nothing.md)
 - [A shard skipped rounds on links that were nearly full](nearly-full-links-lose-rounds.md)
-- [A shard whose relays were all copied to new machines waited for a repair](whole-move-awaits-repair.md)
+- [Junk kept a replica from asking for the page that proves a fork](junk-hides-a-fork.md)
+- [One slow clock stopped a shard after a power cut](slow-clock-after-power-cut.md)
+- [A slightly slow shard stopped for good when a directory came](slow-shard-wedged-by-change.md)
 
 ### Replication: replacing and adding relays
 
@@ -735,6 +846,9 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A self-signed certificate passed the relay's status](untrusted-certificate-is-healthy.md)
 - [`fed status` listed live relays as missing](live-relays-called-missing.md)
 - [Three small faults in operators' files](operators-files.md)
+- [Three ordinary set-ups stopped or slowed wake-ups](host-meets-real-networks.md)
+- [A health check blamed the relays, and lost scrapes kept every rule from firing](monitors-mislead.md)
+- [A repair without a dead relay left one of its shards stopped](repair-passes-over-a-shard.md)
 
 ### Upgrades
 
@@ -774,3 +888,5 @@ These were fixed, or went with the design that had them. An entry may still call
 - [Two of the phone's tests were weakened when shards got six replicas](phone-tests-of-six.md)
 - [A record that was published twice in simulation (the test was wrong)](published-twice.md)
 - [A test of replays by hand saved 0 of 300 (the test was wrong)](replay-test-starts-early.md)
+- [Replays had offers of 10 bytes, and passed](offers-of-ten-bytes.md)
+- [A replay called a desk's own alert missing](replay-misses-silent-original.md)
