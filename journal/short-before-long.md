@@ -18,6 +18,8 @@ Only the last was built. The others were worked through on paper.
 | Count all of an alert's bytes in the channel, records included | It would reorder the lists of a citywide alert, and lengthen the wait of the largest, which sets the p99 |
 | **Waves.** An alert's place is twice its text's length, plus the columns of all that has passed another so far | A long text that has let its share pass goes on to its end, and short ones then wait as they did |
 
+The first version charged an alert that passed only for one copy of its text. A model that tested it sent four short merged mailings to 400 people after a 600-byte alert, which then took 145 to 169 s in place of 16. So an alert now passes only those that have the patience for all its columns, and is charged for them all. The test is `a_later_mailing_with_a_short_text_does_not_hold_up_a_longer_alert`.
+
 The first guess was a deadline by the clock, since it needs no state. What mends it is to let only *passing* move the count on. Waiting, and being served, then cost a long text nothing of its patience, and what can pass it is still bounded.
 
 Lengths are rounded up to a power of two, and to at least 2 columns, so ordinary alerts never change places. The factor of 2 lets 60 columns pass a text of the longest class. With its own 26 or so, it ends within the look-back. A factor of 4 would not.

@@ -26,6 +26,7 @@ test("a telephone number is dialled as it is written, without its neighbours", (
     ["Ring (020) 7946 0018", "tel:02079460018"],
     ["Llame al 612 345 678 o al +52 55 5555 0142.", "tel:612345678", "tel:+525555550142"],
     ["01 99 00 12 34", "tel:0199001234"],
+    ["1. Call 911 (24 hours)\n2. Call 311\n3. Wait", "tel:911", "tel:311"],
     ["Call 311, o llame al 911", "tel:311", "tel:911"],
     ["اتصل على 212-555-0142", "tel:2125550142"],
   ]));

@@ -83,7 +83,7 @@ function isNumber(text, before) {
 /** @param {string} found @param {string} before @param {string} after @returns {Part | undefined} */
 function number(found, before, after) {
   if (/^(\d11|112|988|999)$/.test(found)) {
-    return CALL.test(before) && !mayBeAPiece(found, "", after) ? dialled(found) : undefined;
+    return CALL.test(before) && !/^[\s\p{Cf}/-]+\d{3}/u.test(after) ? dialled(found) : undefined;
   }
   const last = / \d\d?$/.exec(found);
   const text = last && OPENING_HOURS.test(last[0] + after) ? found.slice(0, last.index) : found;

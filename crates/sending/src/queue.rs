@@ -85,16 +85,10 @@ impl Queue {
         texts: Vec<Recipients>,
         lanes: usize,
     ) {
-        let columns = self.text_columns(&texts);
-        let (priority, wave) = (
-            priority_of(priority, columns, lanes),
-            self.waves.next(columns),
-        );
-        let rank = (Role::Show, priority);
-        let queued = self.jobs.range((rank, FIRST)..=(rank, LAST)).next_back();
-        let fed = self.fed().filter(|it| it.1.0 == rank).map(|it| it.1);
-        if (fed.chain(queued.map(|it| *it.0))).any(|(_, (place, _))| place.wave > wave) {
-            self.waves.handle_passing(columns);
+        let priority = priority_of(priority, self.text_columns(&texts), lanes);
+        let wave = self.wave_of(priority, &texts);
+        if self.last_wave(priority, u32::MAX) > wave {
+            self.waves.handle_passing(self.showing_columns(&texts));
         }
         for mut text in texts {
             if text.has_small_cohorts() && self.has_equal_waiting((id, priority)) {
@@ -314,13 +308,12 @@ impl Queue {
         lanes: usize,
         gone: AlertId,
     ) -> Load {
-        let columns = self.text_columns(texts);
-        let ranks =
-            [Role::Show, Role::Follow].map(|it| (it, priority_of(priority, columns, lanes)));
+        let priority = priority_of(priority, self.text_columns(texts), lanes);
+        let ranks = [Role::Show, Role::Follow].map(|it| (it, priority));
         let bytes = [0, 1].map(|nth| texts.iter().map(|it| it.bytes[nth] as usize).sum::<usize>());
         let new = Vec::from_iter(ranks.into_iter().zip(bytes).filter(|it| it.1 > 0));
         let place = Place {
-            wave: self.waves.next(columns),
+            wave: self.wave_of(priority, texts),
             ..Place::LAST
         };
         let Some(last) = new.iter().map(|it| (it.0, (place, u32::MAX))).max() else {
@@ -379,6 +372,39 @@ impl Queue {
 
     fn is_key(&self, id: AlertId) -> bool {
         (MARK_ID.0 - self.serial..MARK_ID.0).contains(&id.0)
+    }
+
+    /// That of a new alert. It passes only those that have the patience for all of it, records included.
+    fn wave_of(&self, priority: Priority, texts: &[Recipients]) -> u32 {
+        let wave = self.waves.next(self.text_columns(texts));
+        let reach = wave.saturating_add(self.showing_columns(texts) as u32);
+        wave.max(self.last_wave(priority, reach))
+    }
+
+    /// The latest that has an alert to show, up to `most`.
+    fn last_wave(&self, priority: Priority, most: u32) -> u32 {
+        let (rank, last) = (
+            (Role::Show, priority),
+            (
+                Place {
+                    wave: most,
+                    ..Place::LAST
+                },
+                u32::MAX,
+            ),
+        );
+        let among = (rank, FIRST)..=(rank, last);
+        let fed = self.fed().map(|it| it.1).filter(|it| among.contains(it));
+        let queued = self.jobs.range(among.clone()).next_back().map(|it| *it.0);
+        fed.chain(queued)
+            .map(|(_, (place, _))| place.wave)
+            .max()
+            .unwrap_or(0)
+    }
+
+    fn showing_columns(&self, texts: &[Recipients]) -> usize {
+        let bytes: usize = texts.iter().map(|it| it.bytes[0] as usize).sum();
+        bytes.div_ceil(self.payload_bytes)
     }
 
     fn text_columns(&self, texts: &[Recipients]) -> usize {

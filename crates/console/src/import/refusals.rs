@@ -14,7 +14,7 @@ const PHRASES: &str = "unsub unsubbed optedout optout optouts optsout optingout 
     consentwithdrawn withdrewconsent blocklisted blacklisted suppressed markedasspam spamcomplaint removeme \
     repliedstop textedstop stopalerts stopsending debaja listanegra nocontactar noquiererecibir nodesearecibir";
 static PHRASE_LIST: LazyLock<Vec<&str>> = LazyLock::new(|| PHRASES.split(' ').collect());
-/// These may have any ending.
+/// These count inside a word too.
 const STEMS: [&str; 3] = ["unsubscri", "desuscri", "desinscri"];
 const CLAUSE_ENDS: [char; 4] = [',', ';', '|', '\n'];
 /// A question quotes no more of a cell than this.
@@ -58,7 +58,10 @@ pub fn find(text: &str, baja: Baja) -> Vec<&str> {
                 let ends_a_word =
                     |at: usize| at == end || own.binary_search_by_key(&at, |it| it.0).is_ok();
                 let is_whole = |it: &&str| rest.starts_with(it) && ends_a_word(start + it.len());
-                STEMS.iter().any(|it| rest.starts_with(it)) || PHRASE_LIST.iter().any(is_whole)
+                STEMS
+                    .iter()
+                    .any(|it| rest.starts_with(it) || word(nth).contains(it))
+                    || PHRASE_LIST.iter().any(is_whole)
             }
         };
         found.extend((0..count).find(refuses).map(|nth| {

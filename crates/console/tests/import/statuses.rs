@@ -278,6 +278,7 @@ fn a_refusal_is_found_however_it_is_punctuated_and_wherever_it_stands() {
             "do_not_contact",
             "do-not-contact",
             "smsOptOut",
+            "autounsubscribed",
             "Don’t contact",
             "opted\u{a0}out",
             "Désinscrite",

@@ -15,7 +15,7 @@ const MOST_EXPRESS_TURNS: usize = 4;
 /// One channel's.
 #[derive(Default)]
 pub(crate) struct Waves {
-    /// The columns of the texts that have passed another.
+    /// The columns of the alerts that have passed another.
     passed: u32,
 }
 

@@ -402,3 +402,19 @@ fn a_preview_counts_no_long_text_that_the_alert_would_pass() {
     bench.round(|_| true);
     assert_eq!(wait_ms(&mut bench), alone);
 }
+
+#[test]
+fn a_later_mailing_with_a_short_text_does_not_hold_up_a_longer_alert() {
+    let mut bench = Bench::light(120, 1);
+    let text = noise(&mut bench, 600);
+    let to_first = |count: usize, text: &str| Draft {
+        to: crate::Audience::People((0..count).map(|it| it.to_string()).collect()),
+        ..urgent(to_all(text))
+    };
+    bench.sent(to_first(11, &text));
+    for _ in 0..4 {
+        bench.sent(to_first(119, "short"));
+    }
+    (0..6).for_each(|_| bench.round(|_| true));
+    assert_eq!(bench.phones_with(&text), 11);
+}
