@@ -28,6 +28,7 @@ So beside neighbours a thread spends the unused budget on nothing. The links the
 **Steps had to shrink too.** A lone alert waits for the worker's present step. One step of the ratchet, 500 people, then took so long at 0.7% of a core that the status timed out after 8 s. On a budget, steps are cut down by up to 32 times.
 
 **A cap that is not stated** cannot be told from a quiet machine without running into it. Running into it on purpose would make idle agents late. So the agent reacts at the second stop, and forgets what it learnt when the work ends: otherwise a stall would leave it slow.
+That was not enough. A model that tested it paused a working agent twice for 0.9 s, and imports were then 60 times slower for minutes, since the budget itself kept the work from ending. So the first run of stops now sets a budget for 8 s only, and the cap counts if the stops come straight back. That doubles the late offers under such a cap.
 
 **Locks.** The links now keep their own record of traffic and copy it out when the lock is free. They read the store's mark from an atomic, and do not wait for the handoff. They still take the store's lock once for each new link, and the lock of its keys, which the worker holds only at a change of key.
 

@@ -16,6 +16,9 @@ const STOP: Duration = Duration::from_millis(100);
 const RUN_GAP: Duration = Duration::from_secs(3);
 /// A run shows a quota once it has cost this much, in two stops or more.
 const QUOTA_LOSS: Duration = Duration::from_millis(400);
+/// A stall looks the same. So the first such run sets a budget only for this long, and the quota counts if the
+/// stops come back within as long again.
+const TRIAL: Duration = Duration::from_secs(8);
 /// What it showed is forgotten once real work has wanted little of its budget for this long.
 const FORGETTING: Duration = Duration::from_secs(15);
 /// Until then it doubles in this time, in case the stops had another cause.
@@ -53,6 +56,8 @@ pub struct Gauge {
     run: Option<Run>,
     /// A quota that the host does not state, and for how long real work has wanted little of it.
     unstated: Option<(f64, Duration)>,
+    /// Since a run first showed that quota, until a second has borne it out.
+    on_trial: Option<Duration>,
 }
 
 /// Stops that follow each other.
@@ -64,6 +69,7 @@ struct Run {
     all: Duration,
     real: Duration,
     since_stop: Duration,
+    has_shown_quota: bool,
 }
 
 impl Gauge {
@@ -78,6 +84,9 @@ impl Gauge {
             let growth = (reading.took.as_secs_f64() / DOUBLING_S).exp2();
             (idle < FORGETTING).then_some((cores * growth, idle))
         });
+        self.on_trial = self.on_trial.map(|it| it + reading.took);
+        self.unstated.take_if(|_| self.on_trial > Some(TRIAL));
+        self.on_trial.take_if(|it| *it > 2 * TRIAL);
         self.follow_stops(reading);
     }
 
@@ -133,6 +142,10 @@ impl Gauge {
         if run.took > 2 * RUN_GAP {
             self.unstated = None;
         } else if is_quota && run.took <= RUN_GAP {
+            if !std::mem::replace(&mut run.has_shown_quota, true) {
+                let is_first = self.on_trial.is_none() && self.unstated.is_none();
+                self.on_trial = is_first.then_some(Duration::ZERO);
+            }
             self.unstated = Some((run.all.div_duration_f64(run.took), Duration::ZERO));
         }
     }
@@ -203,12 +216,24 @@ mod tests {
     }
 
     #[test]
-    fn a_quota_that_is_not_stated_is_kept_to_from_its_second_stop_until_the_work_ends() {
+    fn a_quota_that_is_not_stated_is_kept_to_until_the_work_ends_once_its_stops_have_come_back() {
         let gauge = &mut quiet();
         let cores = read(gauge, 2, 500, 40).unwrap();
         assert!((cores - 0.02).abs() < 1e-6, "{cores}");
+        assert_eq!(read(gauge, 17, 0, 10), None);
+        assert_eq!(read(gauge, 2, 500, 40), Some(cores));
         assert!(read(gauge, 100, 0, 10).unwrap() < 0.04);
         assert_eq!(read(gauge, 31, 0, 0), None);
+    }
+
+    #[test]
+    fn two_pauses_in_her_work_slow_it_for_some_seconds_at_most() {
+        let gauge = &mut quiet();
+        for _ in 0..3 {
+            read(gauge, 2, 900, 100);
+            assert_eq!(read(gauge, 17, 0, 20), None);
+            assert_eq!(read(gauge, 20, 0, 500), None);
+        }
     }
 
     #[test]
