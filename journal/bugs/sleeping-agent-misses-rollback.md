@@ -5,7 +5,7 @@ Another model found the same of an agent that was awake, if the relays went on b
 
 **Cause.** A running agent took a receipt only if its number was at least the next. The search for losses never saw the lower ones. A restarted agent had no next number, and so noticed.
 
-**Fix.** Rounds never go back, where numbers can. A certified receipt of a later round is now taken even under an old number, and the search for losses gets it. A receipt of an earlier round is refused under any number, so a lost page cannot come back as the next.
+**Fix.** A certified receipt of a later round is now taken even under an old number, and the search for losses gets it. Receipts of earlier rounds than that one are then refused, so that a lost page cannot come back as the next.
 
 **Cost.** An agent that was cut off for less than eight pages asks for the newest receipt only after that time, so it notices within about 32 s.
 
@@ -13,3 +13,4 @@ Another model found the same of an agent that was awake, if the relays went on b
 
 **A bug in the first fix.** It took a receipt only if its round was later than the last. Rounds go back when clocks that were ahead are mended, so the agent then took none, and `send --wait` hung.
 `it_does_although_only_a_replica_that_copied_them_is_left` showed that. Now rounds are compared only with the one that showed a rollback. The test is `rounds_that_go_back_with_mended_clocks_are_followed_and_show_no_lost_page`.
+A model that read that fix saw that an agent could skip the receipt that shows the mending. So the comparison also ends whenever she starts again from the newest receipt.

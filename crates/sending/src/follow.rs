@@ -337,7 +337,8 @@ impl Follower {
         let receipts = from.map_or((!self.is_idle()).into(), |_| backlog.max(1));
         downlink.spend(receipts, settings, now_ms).then_some(())?;
         if backlog > MOST_BACKLOG {
-            (self.offered, self.is_anchored) = (None, false);
+            // She may skip the one receipt that shows mended clocks.
+            (self.offered, self.is_anchored, self.floor) = (None, false, Round::default());
         }
         Some(ToRelay::Follow { shard, from })
     }

@@ -303,3 +303,18 @@ fn rounds_that_go_back_with_mended_clocks_are_followed_and_show_no_lost_page() {
     assert!(takes(41, 3000, 300));
     assert!(takes(42, 300, 301));
 }
+
+#[test]
+fn an_agent_that_was_away_when_clocks_were_mended_takes_the_newest_receipt() {
+    let mut relays = Relays::new();
+    let follower = &mut relays.follower();
+    for (now_ms, receipts) in [(0, &[(100, 100), (40, 3000)][..]), (600_000, &[(60, 319)])] {
+        let source = relays.asked(follower, now_ms)[0].0;
+        for &(number, round) in receipts {
+            let mut receipt = relays.receipt(number, 4).receipt;
+            (receipt.round, receipt.previous_round) = (Round(round), Round(round - 1));
+            let certified = crate::receipts::certify(&relays.keys, (receipt, None), 4);
+            assert!(follower.handle_receipt(&certified, source, &relays.directories, now_ms));
+        }
+    }
+}
