@@ -80,6 +80,7 @@ Three things took more than the model showed.
 
 - **TCP hid its queue.** The kernel takes 32 KiB for each link, and a proxy takes more, so a link on TCP seemed to deliver at once. An agent's link now sends an echo after each offer that goes by TCP, and counts the offer as queued until the answer.
 - **One shard has no queue.** Its one offer passes before the next is made, and is late all the same. So each offer must pass in half a round, whatever the link carries in a page.
+- **A turn on a rota is a burst.** The rule counted her offers of the last page, and between two turns it found none. With one turn in eight rounds, and a link of half what a turn takes, she kept all 8 lanes, and the last shards' offers waited 1.6 to 2 s in every turn. A second reader had asked for that test. Now the last burst must be through half a round after its last offer has left.
 - **One slow path** is rightly left out of the judgement of her whole link, and then starved that leader's shards. Each leader's path has the same rule of its own.
 
 What is left:

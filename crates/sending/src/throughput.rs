@@ -39,6 +39,8 @@ pub struct Throughput {
     round_ms: u64,
     /// Those of about the last span, and older ones that are held while nothing gets through. Oldest first.
     offers: VecDeque<Sent>,
+    /// The last but one, and the last.
+    bursts: [Burst; 2],
     reviewed_ms: u64,
     flow: Flow,
     is_jammed: bool,
@@ -79,6 +81,14 @@ struct Sent {
     trip_ms: u64,
 }
 
+/// Offers with less than a round between each and the next. On a rota, those are all of one turn's.
+#[derive(Clone, Copy, Default)]
+struct Burst {
+    first_ms: u64,
+    last_ms: u64,
+    offers: u64,
+}
+
 /// What the links have delivered, in the time for which they held anything.
 #[derive(Default)]
 struct Flow {
@@ -115,6 +125,7 @@ impl Throughput {
             span_ms: 2 * round_ms,
             round_ms,
             offers: VecDeque::new(),
+            bursts: Default::default(),
             reviewed_ms: now_ms,
             flow: Flow::default(),
             is_jammed: false,
@@ -163,6 +174,12 @@ impl Throughput {
 
     pub fn handle_offer(&mut self, it: Departure, settings: &Settings) {
         self.span_ms = settings.page_gap_ms().max(2 * self.round_ms);
+        if it.left_ms >= self.bursts[1].last_ms + self.round_ms {
+            self.bursts = [self.bursts[1], Burst::default()];
+            self.bursts[1].first_ms = it.left_ms;
+        }
+        self.bursts[1].last_ms = it.left_ms;
+        self.bursts[1].offers += 1;
         self.offers.push_back(Sent {
             relay: it.relay,
             bytes: it.bytes,
@@ -320,13 +337,21 @@ impl Throughput {
         }
     }
 
-    /// A span's offers must fit beside what is queued already, and each must pass in half a round.
+    /// The time that each offer may take, for a burst to be through half a round after its last has left.
+    fn passage_ms(&self) -> u64 {
+        let bursts = self.bursts.iter().rev();
+        let short = bursts.take_while(|it| it.last_ms - it.first_ms < self.span_ms);
+        let each = |it: &Burst| (it.last_ms - it.first_ms + self.round_ms / 2) / it.offers.max(1);
+        short.map(each).fold(self.round_ms / 2, u64::min)
+    }
+
+    /// A span's offers must fit beside what is queued already, and each must pass in time.
     fn offer_bytes(&self, now_ms: u64) -> Option<f64> {
         let rate = self.rate.or(self.is_jammed.then_some(0.0))?;
         let is_queued = |it: &&Sent| it.is_held && it.wait_ms() > QUEUED_MS;
         let queued: usize = (self.offers.iter().filter(is_queued).map(|it| it.bytes)).sum();
         let lately = (self.offers.iter()).filter(|it| it.left_ms + self.span_ms > now_ms);
         let each = (rate * self.span_ms as f64 - queued as f64) / lately.count().max(1) as f64;
-        Some(each.min(rate * self.round_ms as f64 / 2.0))
+        Some(each.min(rate * self.passage_ms() as f64))
     }
 }

@@ -75,6 +75,8 @@ struct World {
     /// The bytes of hers that the sender was told were published.
     reported: usize,
     saw_fakes: bool,
+    /// The size of each offer at the whole pace.
+    offered: Vec<usize>,
     /// Which replica leads every shard.
     leader: usize,
     /// New receipts do not reach her.
@@ -95,6 +97,10 @@ impl World {
 
     fn with(mut settings: Settings, relays: u16, channels: u16) -> Self {
         (settings.pace_for, settings.page_rounds) = (PaceFor::Light, Some(2));
+        Self::at_any_pace(settings, relays, channels)
+    }
+
+    fn at_any_pace(settings: Settings, relays: u16, channels: u16) -> Self {
         let mut rng = StdRng::seed_from_u64(1);
         let addresses = (0..relays).map(|n| (format!("r{n}:1"), format!("r{n}:2")));
         let keys = founding::local(settings, &Vec::from_iter(addresses), &[channels], &mut rng);
@@ -111,6 +117,7 @@ impl World {
             published: BTreeMap::new(),
             reported: 0,
             saw_fakes: false,
+            offered: Vec::new(),
             leader: 0,
             is_deaf: false,
             is_stopped: false,
@@ -206,6 +213,18 @@ impl World {
                         true => (self.uplink.queue).push_front((relay, (shard, round), it, 0)),
                         false => (self.uplink.queue).push_back((relay, (shard, round), it, bytes)),
                     }
+                }
+                Output::Offer(
+                    relay,
+                    ToRelay::Offer {
+                        shard,
+                        round,
+                        offer: Offer::Columns(it),
+                    },
+                ) => {
+                    self.offered.push(it.len());
+                    let (at, bytes) = ((shard, round), 100 + it.len() as u64);
+                    (self.uplink.queue).push_back((relay, at, Columns::default(), bytes));
                 }
                 Output::Notice(Notice::Receipt(outcome)) => {
                     self.reported += outcome.published.0.concat().len();
@@ -525,4 +544,40 @@ fn a_link_that_is_too_thin_for_her_smallest_offer_still_publishes_something() {
 #[should_panic(expected = "open bug: very-thin-link")]
 fn so_does_one_on_which_that_offer_outlasts_a_round() {
     assert!(published_on(30) > 0, "open bug: very-thin-link");
+}
+
+#[test]
+fn at_the_whole_pace_a_thin_link_gets_the_lanes_that_it_carries_and_then_all_again() {
+    // She has a turn in every round, or in one of eight.
+    for cycle in [1, 8] {
+        let mut settings = Settings::sized_for(6, 600_000);
+        (settings.pace_for, settings.page_rounds, settings.pace) = (PaceFor::Whole, None, 8);
+        let mut world = World::at_any_pace(settings, 6, 8);
+        let sizes = |world: &mut World, turns: u64| {
+            world.offered.clear();
+            for _ in 0..turns * cycle * 2000 / STEP_MS {
+                for shard in world.keys.directory.settings.all_shards() {
+                    let round = world.falls_due(shard, world.now_ms + INVITE_MS);
+                    if let Some(round) = round.filter(|it| it.0.is_multiple_of(cycle)) {
+                        world.invite(0, (shard, round));
+                    }
+                }
+                world.step();
+            }
+            std::mem::take(&mut world.offered)
+        };
+        let mut carried = |kbit| {
+            world.uplink.kbit = kbit;
+            sizes(&mut world, 40);
+            sizes(&mut world, 20).iter().sum::<usize>() / 20
+        };
+        let whole = carried(None);
+        // Half of what a turn's offers take in one round.
+        let thin = carried(Some(whole as u64 * 8 / 2000 / 2));
+        assert!(
+            (whole / 5..=whole * 3 / 4).contains(&thin),
+            "{thin} of {whole} in {cycle}"
+        );
+        assert_eq!(carried(None), whole, "in {cycle}");
+    }
 }
