@@ -58,8 +58,11 @@ impl Handset {
 
     pub fn note(&self, event: &Event) {
         match event {
-            // No phone mutes anything, so a silent alert is the second of a desk's alert and its copy, in either order.
-            Event::Shown(it) | Event::Silent(it) => {
+            Event::Shown(it) => self.shown.lock().push((unix_ms(), as_shown(&it.alert))),
+            // No phone mutes anything, so only the second of a desk's alert and its copy may be silent, in either order.
+            Event::Silent(it)
+                if it.repeat || it.alert.passed_on.is_some() || it.alert.pass_on.is_some() =>
+            {
                 self.shown.lock().push((unix_ms(), as_shown(&it.alert)));
             }
             Event::Page(page) => self.pass(page.header().round.0),
