@@ -390,9 +390,10 @@ impl<A: Seat> World<A> {
                     self.agents[agent].outgoing().extend(offers);
                 }
                 (Party::Relay(from), Party::Agent(agent), Frame::ToAgent(frame)) => {
+                    let far_ms = self.network.far_ms.get(&to).unwrap_or(&0);
                     let (agent, relay) = (&mut self.agents[agent], RelayId(from as u16));
                     agent.note_stretch(relay, self.relays[from].stretch);
-                    agent.handle(relay, frame, round_trip_ms, now_ms);
+                    agent.handle(relay, frame, round_trip_ms + 2 * far_ms, now_ms);
                 }
                 _ => {}
             }
