@@ -10,6 +10,7 @@
 
 **Cost.** A few bytes for each queued alert. A new phone now shares runs that a later change can void, and so may be sent a second copy, which it drops.
 The test of changing phones was first loosened for that. A second reader found that it would pass with any number of copies, so it now counts exactly one for each voided run.
+It first took all who got a copy in one page for one run. That failed once two runs ended in a page, of which one saved its people. It now asks who is still unsaved.
 
 **Tests.** `an_alert_keeps_its_place_when_her_value_is_mended`, `a_new_phone_gets_her_alert_ahead_of_later_ones_for_her_neighbours`.
 

@@ -223,7 +223,9 @@ impl Life {
                         self.note_sound(phone, version, &entry.alert.text);
                     }
                     // One that was folded into its twin rings after all when that is corrected.
-                    if rings && self.silent.remove(&(phone, version)) && self.is_corrected(version)
+                    if rings
+                        && self.silent.remove(&(phone, version))
+                        && self.has_own_correction(version)
                     {
                         continue;
                     }
@@ -288,6 +290,16 @@ impl Life {
         );
     }
 
+    /// Whether any organizer who passed it on has written a correction of her own.
+    fn has_own_correction(&self, index: usize) -> bool {
+        let ledger = &self.ledger;
+        let original = ledger.versions[index].copy_of.unwrap_or(index);
+        let twins = (0..ledger.rosters.len()).filter_map(|it| ledger.sent_by(it, original));
+        let mut copies = twins.filter(|it| ledger.versions[*it].copy_of.is_some());
+        copies
+            .any(|it| (ledger.series(ledger.versions[it].series)).any(|it| it.1.copy_of.is_none()))
+    }
+
     /// Whether it has other versions, with any organizer who sent it.
     fn is_corrected(&self, index: usize) -> bool {
         let ledger = &self.ledger;
@@ -327,9 +339,7 @@ impl Life {
                 entry.corrected_by == corrected_by,
                 "phone {phone} marks #{version} wrongly, where the last version is {last:?}"
             );
-            let is_heard = last.is_some()
-                || entry.expired
-                || self.ledger.announced.contains(&(phone, version));
+            let is_heard = last.is_some() || self.ledger.announced.contains(&(phone, version));
             assert!(
                 is_heard,
                 "phone {phone} lists #{version}, and never announced it"

@@ -168,12 +168,18 @@ fn an_alert_gets_through_a_change_of_phones_in_each_round_and_no_lost_phone_gets
             let id = staying.remove(round * (stride - 1) % staying.len());
             let mut got = copies(&bench);
             got.retain(|label, count| *count > before[label]);
-            for label in got.keys().filter(|_| got.contains_key(&id)) {
-                *voided.entry(label.clone()).or_default() += 1;
-            }
             lost.push((bench.texts(&id).len(), id.clone()));
             ways[round % 4](&mut bench, &id);
             bench.receive(receipts);
+            // Another run may end in the same page, and that one saves its people.
+            let books = &bench.worker().books;
+            let (_, row) = books.outbox.find(&books.store, alert).unwrap();
+            for label in got.keys().filter(|_| got.contains_key(&id)) {
+                let person = label.strip_prefix("new ").map(|it| books.roster.number(it));
+                if person.is_some_and(|it| row.unsaved().contains(it.unwrap())) {
+                    *voided.entry(label.clone()).or_default() += 1;
+                }
+            }
         }
         let have = staying.iter().filter(|id| !bench.texts(id).is_empty());
         let (have, all) = (have.count(), staying.len());
