@@ -43,7 +43,6 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
 - [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
 - [`lantern org` exits with 0 when its output is closed](broken-pipe-passes-for-success.md)
-- [On a busy host, public pages showed who sent](busy-host-shows-who-sends.md)
 - [An agent with a round trip of over 2 s sends nothing](long-round-trip-sends-nothing.md)
 - [An agent that has lost its last receipts misses a rollback](lost-receipts-hide-a-rollback.md)
 - [A repair takes back alerts that it did not touch](repair-unsaves-delivered.md)
@@ -442,6 +441,7 @@ These were fixed, or went with the design that had them. An entry may still call
 - [An agent that slept missed a rollback of the relays](sleeping-agent-misses-rollback.md)
 - [Beside a slow leader, or behind one slow path, an agent saved nothing](slow-relay-starves-thin-agent.md)
 - [An agent stayed slow long after a stall](thin-after-a-stall.md)
+- [On a busy host, public pages showed who sent](busy-host-shows-who-sends.md)
 
 ### The agent: its store and clock
 

@@ -244,4 +244,18 @@ mod tests {
             assert_eq!(read(gauge, READINGS / 2, 0, real_ms), None);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "open bug: offers-show-a-surge")]
+    fn a_cap_with_a_short_period_sets_a_budget() {
+        let cores = read(&mut quiet(), 6, 90, 30);
+        assert!(cores.is_some(), "open bug: offers-show-a-surge");
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug: offers-show-a-surge")]
+    fn so_do_six_busy_neighbours() {
+        let cores = read_beside(&mut quiet(), READINGS, 6);
+        assert!(cores.is_some(), "open bug: offers-show-a-surge");
+    }
 }
