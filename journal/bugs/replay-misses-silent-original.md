@@ -6,6 +6,6 @@
 
 **Cause.** A phone makes no sound for the second of two such twins. The replay noted a silent alert only if it was marked or passed on, and the desk's own members get it with neither.
 
-**Fix.** The replay also notes a silent alert that the phone calls a repeat. Any other still counts as missing.
+**Fix.** The replay also notes a silent alert that the phone calls a repeat. One that is neither a repeat, marked nor passed on still counts as missing. Nothing checks that one of two twins rang.
 
 **Test.** `a_silent_alert_counts_as_shown_whichever_twin_it_is`.

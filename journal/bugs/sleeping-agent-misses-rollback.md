@@ -14,3 +14,5 @@ Another model found the same of an agent that was awake, if the relays went on b
 **A bug in the first fix.** It took a receipt only if its round was later than the last. Rounds go back when clocks that were ahead are mended, so the agent then took none, and `send --wait` hung.
 `it_does_although_only_a_replica_that_copied_them_is_left` showed that. Now rounds are compared only with the one that showed a rollback. The test is `rounds_that_go_back_with_mended_clocks_are_followed_and_show_no_lost_page`.
 A model that read that fix saw that an agent could skip the receipt that shows the mending. So the comparison also ends whenever she starts again from the newest receipt.
+After such a start, a stale replica can have a lost page's receipt taken. The next true receipt then shows the rollback again.
+Another saw that the latest round stayed in the false future, so that no later rollback would show until the agent restarted. That round now holds only for the pages from before the mending.

@@ -40,8 +40,10 @@ pub struct Follower {
     /// Replicas that have been asked since the last receipt.
     tried: Vec<RelayId>,
     next: Option<PageNumber>,
-    /// The latest round of any receipt. Rounds go back when clocks that were ahead are mended.
+    /// The round of the last receipt.
     latest: Round,
+    /// Rounds go back when clocks that were ahead are mended. Pages below this number may be as late as this round.
+    mended: Option<(PageNumber, Round)>,
     /// That of the receipt which showed that the disks had gone back. Earlier ones are of lost pages.
     floor: Round,
     /// The first and the last round that the agent has offered in since it took its place in the log.
@@ -77,6 +79,7 @@ impl Follower {
             tried: Vec::new(),
             next: None,
             latest: Round::default(),
+            mended: None,
             floor: Round::default(),
             offered: None,
             is_anchored: false,
@@ -105,7 +108,9 @@ impl Follower {
             return false;
         };
         let follows = |next| next == receipt.number || (next < receipt.number && !self.is_anchored);
-        let goes_back = self.next > Some(receipt.number) && receipt.round > self.latest;
+        let ahead = self.mended.filter(|it| receipt.number < it.0);
+        let latest = ahead.map_or(self.latest, |it| self.latest.max(it.1));
+        let goes_back = self.next > Some(receipt.number) && receipt.round > latest;
         let is_mended = receipt.round < receipt.previous_round;
         let goes_on = |next| follows(next) && (receipt.round >= self.floor || is_mended);
         let is_next = (goes_back || self.next.is_none_or(goes_on))
@@ -124,7 +129,11 @@ impl Follower {
         }
         self.reached.insert(from, receipt.number);
         if is_next {
-            self.latest = self.latest.max(receipt.round);
+            let before = std::mem::replace(&mut self.latest, receipt.round);
+            if receipt.round < before {
+                let ahead = self.mended.map_or(before, |it| before.max(it.1));
+                self.mended = Some((receipt.number, ahead));
+            }
             self.floor = self.floor.min(receipt.round);
             (self.next, self.heard_ms) = (Some(receipt.number.next()), now_ms);
             self.is_anchored |= self
@@ -210,7 +219,7 @@ impl Follower {
     /// The federation has voided the end of the shard's log, whose page numbers will come again.
     pub fn handle_repair(&mut self) {
         (self.next, self.offered, self.is_anchored) = (None, None, false);
-        (self.latest, self.floor) = Default::default();
+        (self.latest, self.floor, self.mended) = Default::default();
         self.forget_numbers();
         self.sources.iter_mut().for_each(|it| it.expires_ms = 0);
     }

@@ -297,6 +297,9 @@ fn rounds_that_go_back_with_mended_clocks_are_followed_and_show_no_lost_page() {
     assert!(takes(101, 2000, 200));
     assert!(!takes(100, 1999, 2000), "an old page of the false time");
     assert!(takes(102, 200, 201));
+    assert!(takes(103, 201, 202));
+    assert!(!takes(102, 200, 201), "a replica that is only behind");
+    assert!(takes(102, 200, 260), "the disks go back after the mending");
 
     // The disks go back while the clocks are ahead again.
     assert!(takes(40, 39, 3000));

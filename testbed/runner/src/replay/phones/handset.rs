@@ -59,7 +59,7 @@ impl Handset {
     pub fn note(&self, event: &Event) {
         match event {
             Event::Shown(it) => self.shown.lock().push((unix_ms(), as_shown(&it.alert))),
-            // No phone mutes anything, so only the second of a desk's alert and its copy may be silent, in either order.
+            // No phone mutes anything, so an alert may be silent only as a desk's own or as its copy.
             Event::Silent(it)
                 if it.repeat || it.alert.passed_on.is_some() || it.alert.pass_on.is_some() =>
             {
