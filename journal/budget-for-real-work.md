@@ -34,7 +34,7 @@ That was not enough. A model that tested it paused a working agent twice for 0.9
 
 ## What it costs
 
-- A quiet machine with no quota has no budget. `city-lists` and `city-one` have not been timed against 0.8.0 yet.
+- A quiet machine with no quota has no budget. The citywide alert is no slower there, as the last section shows.
 - A busy host pays for cover work: 0.5% of a core beside 45 neighbours, and 5% at most.
 - A surge takes minutes on a small budget, as the table below shows.
 - Accepting an alert to 100,000 people is one step of about 0.1 s of processor time, which took 5.6 s beside 20 neighbours. A lone alert that comes just then waits for it.
@@ -55,3 +55,17 @@ An earlier run beside 12 neighbours saved the surge in 129 s, and then failed on
 ## What was not tested
 
 Only the first of the three limits was run on 0.8.0. The quota of the tests is kept by signals, and stated in a file that the test mounts where a container would. No real control group was used. Little memory means a limit on the data segment, so no run had to swap or drop pages.
+
+## The citywide alert, against 0.8.0
+
+`benches/targets.sh` played each row three times with 0.8.0 and three times with commit 5669afdc, in turns, on 32 cores of an AMD EPYC without AVX-512. Every run saved all 600,400 notifications and was judged right. Each cell has the three runs' p99, in seconds.
+
+| Row | Whose p99 | 0.8.0 | With the budget |
+| --- | --- | --- | --- |
+| `city-lists` | All members | 9.34, 9.07, 9.47 | 8.98, 9.41, 9.10 |
+| `city-lists` | Live phones, without the lone alerts | 9.4, 9.2, 9.6 | 9.1, 9.6, 9.1 |
+| `city-one` | All members | 23.63, 23.60, 20.39 | 20.15, 20.16, 19.86 |
+| `city-one` | Live phones, without the lone alerts | 26.0, 25.8, 22.4 | 23.1, 22.0, 23.4 |
+
+This shows no cost, and no gain either. The difference in `city-one` is one page, the host was busy, and 0.8.0 reached 20.4 s too. That row still misses its target of 22 s for live phones.
+One run of 0.8.0 had offers of 10 bytes, and no run with the budget had any. Six runs are too few to prove that fix.
