@@ -10,7 +10,7 @@ use lantern_subscription::{Sealed, SealingKey, Share, Table, Terms};
 
 use super::answering::{Answered, Block};
 use super::batches::Taken;
-use super::questions::{Errand, Finished, Store};
+use super::questions::{self, Errand, Finished, Store};
 
 /// Where readings wait for one job.
 pub(super) type Spot = (Lane, Bucket, u64);
@@ -204,7 +204,7 @@ impl Job {
                 }
             }
             Work::Errands(link, errands, store) => {
-                Outcome::Finished(link, errands.into_iter().map(|it| it.run(&store)).collect())
+                Outcome::Finished(link, questions::run(errands, &store))
             }
             Work::Answer(bucket, taken, block) => {
                 Outcome::Answered(taken, block.answer(|page| prepare(bucket, page)))

@@ -18,12 +18,12 @@ use super::job::{Job, Lane, LinkId, Work};
 use super::{Partner, blocks};
 use crate::Replica;
 
-const ERRANDS_IN_A_JOB: usize = 8;
+const ERRANDS_IN_A_JOB: usize = 16;
 
 /// Where questions outlast their subscriptions and a restart, so that a phone sends hers only once.
 /// Any may be lost, since she can send it again. Only jobs call this.
 pub trait QuestionStore: Send + Sync {
-    /// `id` is their hash. It must not block.
+    /// The bytes are [`Question::to_stored`]. It must not block.
     fn put(&self, id: QuestionId, bytes: Bytes);
     /// It may block, and may give damaged bytes.
     fn get(&self, id: QuestionId) -> Option<Bytes>;
@@ -203,19 +203,29 @@ impl Partner {
     }
 }
 
-impl Errand {
-    pub fn run(self, store: &Store) -> Finished {
-        match self {
-            Self::Recall(id, decoded) => {
-                let bytes = decoded.and_then(|it| it.question.encode(it.ground.basis()?));
-                Finished::Recalled(id, bytes)
-            }
-            Self::Open(opening) => {
-                let asker = opening.open(store);
-                Finished::Opened(opening, asker)
-            }
+/// Their seeds are unsealed together, since eight may take no longer than one.
+pub(super) fn run(errands: Vec<Errand>, store: &Store) -> Vec<Finished> {
+    let sealed = Vec::from_iter(errands.iter().filter_map(|it| match it {
+        Errand::Open(opening) => Some((opening, opening.seal()?)),
+        Errand::Recall(..) => None,
+    }));
+    let seeds = SealingKey::open_all(&Vec::from_iter(sealed.iter().map(|it| it.1)), |nth, it| {
+        let Opening { ground, offer, .. } = &**sealed[nth].0;
+        Seed::of(&it, &ground.directory.federation, &offer.terms).ok_or(Trouble::Unopened)
+    });
+    let mut seeds = seeds.into_iter();
+    let finish = |errand| match errand {
+        Errand::Recall(id, decoded) => {
+            let bytes = decoded.and_then(|it| it.question.encode(it.ground.basis()?));
+            Finished::Recalled(id, bytes)
         }
-    }
+        Errand::Open(opening) => {
+            let seed = opening.seal().and_then(|_| seeds.next()).transpose();
+            let asker = seed.and_then(|seed| opening.open(seed, store));
+            Finished::Opened(opening, asker)
+        }
+    };
+    errands.into_iter().map(finish).collect()
 }
 
 impl Opening {
@@ -225,18 +235,25 @@ impl Opening {
         held.is_some_and(|it| it.number == self.number)
     }
 
-    fn open(&self, store: &Store) -> Result<Asker, Trouble> {
-        // A hash costs a stranger nothing, and the limits count only what she holds. Bytes are kept all the same.
-        if self.is_closed && self.offer.bytes.is_none() {
+    /// A hash costs a stranger nothing, and the limits count only what she holds. Bytes are kept all the same.
+    fn is_wanted(&self) -> bool {
+        !self.is_closed || self.offer.bytes.is_some()
+    }
+
+    fn seal(&self) -> Option<(&SealingKey, &Sealed)> {
+        let seal = self.key.as_deref().zip(self.offer.seed.as_ref());
+        seal.filter(|_| self.is_wanted())
+    }
+
+    fn open(&self, seed: Option<Seed>, store: &Store) -> Result<Asker, Trouble> {
+        if !self.is_wanted() {
             return Err(Trouble::Unasked);
         }
-        let (directory, terms) = (&self.ground.directory, &self.offer.terms);
-        let sealed = self.key.as_ref().zip(self.offer.seed.as_ref());
-        let seed = sealed.map(|(key, it)| Seed::open(key, &directory.federation, terms, it));
+        let row_bytes = row_bytes(&self.ground.directory.settings);
         let asker = Asker {
-            seed: seed.map(|it| it.ok_or(Trouble::Unopened)).transpose()?,
+            seed,
             decoded: self.question(store)?,
-            longest: blocks::longest(row_bytes(&directory.settings), self.offer.slots),
+            longest: blocks::longest(row_bytes, self.offer.slots),
         };
         (asker.slots() == self.offer.slots)
             .then_some(asker)
@@ -244,18 +261,20 @@ impl Opening {
     }
 
     fn question(&self, store: &Store) -> Result<Arc<Decoded>, Trouble> {
-        let id = self.offer.question;
-        let decode = |bytes: &[u8]| {
-            let question = Question::decode(self.ground.basis()?, bytes)?;
-            let ground = self.ground.clone();
-            (question.id() == id).then(|| Arc::new(Decoded { question, ground }))
+        let (id, ground) = (self.offer.question, self.ground.clone());
+        let basis = self.ground.basis().ok_or(Trouble::Invalid)?;
+        let question = match (&self.offer.bytes, &self.decoded) {
+            (None, Some(decoded)) => return Ok(decoded.clone()),
+            (None, None) => (store.as_ref().and_then(|it| it.get(id)))
+                .and_then(|it| Question::from_stored(basis, id, &it))
+                .ok_or(Trouble::Unasked)?,
+            (Some(bytes), _) => {
+                let question = Question::decode(basis, bytes).filter(|it| it.id() == id);
+                let question = question.ok_or(Trouble::Invalid)?;
+                (store.iter()).for_each(|it| it.put(id, question.to_stored(basis, bytes)));
+                question
+            }
         };
-        let Some(bytes) = &self.offer.bytes else {
-            let stored = || decode(&store.as_ref()?.get(id)?);
-            return self.decoded.clone().or_else(stored).ok_or(Trouble::Unasked);
-        };
-        let decoded = decode(bytes).ok_or(Trouble::Invalid)?;
-        store.iter().for_each(|it| it.put(id, bytes.clone()));
-        Ok(decoded)
+        Ok(Arc::new(Decoded { question, ground }))
     }
 }

@@ -20,13 +20,37 @@ fn a_question_is_known_by_its_hash_after_a_restart() {
 }
 
 #[test]
+fn a_question_that_0_8_0_stored_without_a_checksum_is_known_by_its_hash() {
+    let mut rig = Rig::new(4);
+    let mut phone = rig.ask(1, &[3, 19]);
+    (rig.store.0.lock().unwrap()).insert(phone.asked.id, phone.asked.bytes.clone());
+    rig.open_at(OWN, &mut phone, None);
+    rig.open_at(OTHER, &mut phone, None);
+    rig.read(&phone, 1, 2..4);
+    rig.work();
+    assert_eq!(rig.runs(&phone, 1), vec![2..4; 1]);
+}
+
+#[test]
 fn a_damaged_question_is_asked_for_again_and_its_readings_are_not_stopped() {
     let mut rig = Rig::new(4);
     let mut phone = rig.open(1, &[3]);
     rig.work();
     let (id, bytes) = (phone.asked.id, phone.asked.bytes.clone());
-    let flipped = [&[!bytes[0]], &bytes[1..]].concat();
-    for damaged in [Bytes::new(), bytes.slice(..4096), flipped.into()] {
+    let stored = rig.store.0.lock().unwrap()[&id].clone();
+    let flipped = |whole: &Bytes| [&[!whole[0]], &whole[1..]].concat().into();
+    let another = rig.open(2, &[4]).asked.id;
+    rig.work();
+    let anothers = rig.store.0.lock().unwrap()[&another].clone();
+    let zeros = vec![0; stored.len()].into();
+    for damaged in [
+        Bytes::new(),
+        stored.slice(..4096),
+        flipped(&stored),
+        flipped(&bytes),
+        anothers,
+        zeros,
+    ] {
         rig = rig.restarted();
         rig.store.0.lock().unwrap().insert(id, damaged);
         for front in [OWN, OTHER] {
@@ -41,7 +65,7 @@ fn a_damaged_question_is_asked_for_again_and_its_readings_are_not_stopped() {
         rig.read(&phone, 1, 2..4);
         rig.work();
         assert_eq!(rig.runs(&phone, 1), vec![2..4; 1]);
-        assert_eq!(rig.store.0.lock().unwrap()[&id], bytes);
+        assert_eq!(rig.store.0.lock().unwrap()[&id], stored);
     }
 }
 

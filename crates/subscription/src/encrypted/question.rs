@@ -56,6 +56,26 @@ pub struct Question {
 impl Question {
     /// Any bytes are a question, if they fill one of the [`SLOT_COUNTS`].
     pub fn decode(basis: &Basis, bytes: &[u8]) -> Option<Self> {
+        let id = QuestionId::of(basis.bucket, basis.layout, bytes);
+        Self::decode_as(basis, id, bytes)
+    }
+
+    /// What a relay stores of the `bytes` that this was decoded from: those, and a checksum.
+    pub fn to_stored(&self, basis: &Basis, bytes: &[u8]) -> Bytes {
+        [bytes, &checksum(basis, self.id, bytes)].concat().into()
+    }
+
+    /// `None` if what was stored is damaged, or is another question's or another basis's.
+    ///
+    /// The checksum spares it the hash, which decides if there is no good one.
+    pub fn from_stored(basis: &Basis, id: QuestionId, stored: &[u8]) -> Option<Self> {
+        match stored.split_last_chunk()? {
+            (bytes, sum) if *sum == checksum(basis, id, bytes) => Self::decode_as(basis, id, bytes),
+            _ => Self::decode(basis, stored).filter(|it| it.id == id),
+        }
+    }
+
+    fn decode_as(basis: &Basis, id: QuestionId, bytes: &[u8]) -> Option<Self> {
         let each = basis.slot_bytes();
         SLOT_COUNTS
             .iter()
@@ -63,7 +83,7 @@ impl Question {
         let slots =
             (bytes.chunks(each)).map(|it| algebra::Question::decode(&basis.public, it).ok());
         Some(Self {
-            id: QuestionId::of(basis.bucket, basis.layout, bytes),
+            id,
             slots: slots.collect::<Option<_>>()?,
         })
     }
@@ -88,6 +108,20 @@ impl Question {
     pub fn memory_bytes(&self) -> usize {
         self.slots.iter().map(|it| it.memory_bytes()).sum()
     }
+}
+
+/// It covers what the hash does, so that a file serves only the bucket and layout that it was hashed for.
+fn checksum(basis: &Basis, id: QuestionId, bytes: &[u8]) -> [u8; 4] {
+    let mut sum = crc32fast::Hasher::new();
+    for it in [
+        &basis.bucket.0.to_be_bytes(),
+        &basis.layout.0[..],
+        &id.0,
+        bytes,
+    ] {
+        sum.update(it);
+    }
+    sum.finalize().to_be_bytes()
 }
 
 #[test]

@@ -1,7 +1,7 @@
-//! Encrypted reads' questions on disk: one file for each, named by its hash, with the bytes that the phone sent.
+//! Encrypted reads' questions on disk: one file for each, named by its hash, with the phone's bytes and a checksum.
 //!
-//! A phone can send hers again, so nothing is synced, and any file may go. The partner checks what it reads
-//! against the hash. One thread of low priority writes and deletes, and gives the room back when the disk fills.
+//! A phone can send hers again, so nothing is synced, and any file may go. The partner checks what it
+//! reads. One thread of low priority writes and deletes, and gives the room back when the disk fills.
 //!
 //! Whoever has the most bytes makes way, so no network can push out the questions of one that has fewer.
 
@@ -143,18 +143,20 @@ impl Shelf {
     }
 
     fn read(&self, id: QuestionId) -> io::Result<Bytes> {
-        let file = File::open(self.path(id))?;
+        let mut file = File::open(self.path(id))?;
         let length = file.metadata()?.len().min(MAX_FRAME_BYTES as u64);
-        let mut bytes = Vec::with_capacity(length as usize);
-        file.take(length).read_to_end(&mut bytes)?;
+        let mut bytes = vec![0; length as usize];
+        file.read_exact(&mut bytes)?;
         Ok(bytes.into())
     }
 
     fn write(&self, id: QuestionId, bytes: &[u8]) -> io::Result<()> {
-        (fs::DirBuilder::new().recursive(true).mode(0o700)).create(&self.folder)?;
         let mut options = File::options();
         let options = options.write(true).create(true).truncate(true).mode(0o600);
-        let mut file = options.open(self.path(id))?;
+        let mut file = options.open(self.path(id)).or_else(|_| {
+            (fs::DirBuilder::new().recursive(true).mode(0o700)).create(&self.folder)?;
+            options.open(self.path(id))
+        })?;
         file.write_all(bytes)?;
         // This starts the writing at once. Otherwise a crowd's gigabytes would go together, ahead of a log's sync.
         #[cfg(target_os = "linux")]
@@ -184,8 +186,10 @@ impl Keeper {
     fn run(mut self, arrived: Receiver<(QuestionId, usize)>) {
         lower_priority(4);
         self.find_files(SystemTime::now());
+        self.make_room(0, SystemTime::now());
         loop {
-            self.make_room(0, SystemTime::now());
+            self.shelf.files.store(self.files.len() as u64, Relaxed);
+            self.shelf.bytes.store(self.bytes, Relaxed);
             match arrived.recv_timeout(REVIEW_EVERY) {
                 Ok((id, group)) => {
                     let bytes = self.shelf.unwritten.lock().0[&id].clone();
@@ -194,7 +198,7 @@ impl Keeper {
                     unwritten.remove(&id);
                     *total -= bytes.len();
                 }
-                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Timeout) => _ = self.make_room(0, SystemTime::now()),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
         }
@@ -217,7 +221,7 @@ impl Keeper {
     fn keep(&mut self, (id, group): (QuestionId, usize), bytes: &[u8], now: SystemTime) {
         let is_kept =
             self.files.contains_key(&id) && self.shelf.read(id).is_ok_and(|it| it == bytes);
-        if is_kept || !self.make_room(bytes.len() as u64, now) {
+        if !self.make_room(if is_kept { 0 } else { bytes.len() as u64 }, now) || is_kept {
             return;
         }
         match self.shelf.write(id, bytes) {
@@ -270,13 +274,13 @@ impl Keeper {
         for group in 0..self.groups.len() {
             while self.delete_oldest(group, |at| age(at) >= LIFE) {}
         }
-        while !fits(self)
-            && let Some(largest) = (0..self.groups.len()).max_by_key(|it| self.groups[*it].bytes)
-            && self.delete_oldest(largest, |_| true)
-        {}
-        self.shelf.files.store(self.files.len() as u64, Relaxed);
-        self.shelf.bytes.store(self.bytes, Relaxed);
-        bytes == 0 || fits(self)
+        while !fits(self) {
+            let largest = (0..self.groups.len()).max_by_key(|it| self.groups[*it].bytes);
+            if !largest.is_some_and(|it| self.delete_oldest(it, |_| true)) {
+                return false;
+            }
+        }
+        true
     }
 
     fn disk_has_room(&self, bytes: u64) -> bool {
