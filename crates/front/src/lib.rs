@@ -13,7 +13,7 @@ mod partner;
 mod replica;
 mod slots;
 
-pub use front::{CallerId, Cost, Counts, Front, Output, PhoneId};
+pub use front::{CallerId, Cost, Counts, FairQueue, Front, Output, PhoneId};
 pub use partner::{Done, Job, Lane, Partner, Prepared, QuestionStore};
 pub use replica::{Now, Replica, fellow_replicas};
 pub use slots::Slots;

@@ -83,7 +83,8 @@ async fn route(
             return whole_pages(shared, number(bucket)?, ask).await;
         }
         (&Method::GET, ["v1", "buckets", bucket, "subscription"]) => {
-            let caller = (routes.subscriptions).admit_phone(number(bucket)?, &head.headers);
+            let wanted = (number(bucket)?, parameter("keys")? == Some(1));
+            let caller = routes.subscriptions.admit_phone(wanted, &head.headers);
             return caller.map(Answer::Subscriptions);
         }
         (&Method::GET, ["v1", "partner"]) => {

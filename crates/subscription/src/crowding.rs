@@ -11,6 +11,8 @@ use crate::wire::{self, Field, Malformed};
 const PURPOSE: &str = "lantern crowded";
 /// The TLS server name of a phone that has come to subscribe, and takes notices while she waits.
 pub const QUEUE_NAME: &str = "queue.invalid";
+/// In the answer to her upgrade with `?keys=1`, if the relay has taken that for her first request for keys.
+pub const KEYS_HEADER: &str = "lantern-keys";
 /// No word holds a phone for longer.
 pub const MOST_CROWDED_MS: u32 = 20_000;
 /// A notice is framed as a TLS record of application data, which no handshake begins with.

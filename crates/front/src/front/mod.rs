@@ -41,6 +41,7 @@ use kind::{Form, Kind};
 use overload::Overload;
 use room::{Room, Tally};
 use stamping::Stamping;
+pub use turns::FairQueue;
 
 /// Scans of the disk that one front has under way, whatever number of phones share each.
 const SCANS: usize = 8;

@@ -7,6 +7,9 @@ use std::io::{self, ErrorKind};
 
 use httparse::Status;
 use jiff::fmt::rfc2822::DateTimeParser;
+use lantern_subscription::crowding::KEYS_HEADER;
+use lantern_subscription::frames::{self, UPGRADE};
+use lantern_subscription::wire::Frame;
 
 use crate::error::Trouble;
 use crate::transport::{Piece, Request};
@@ -26,6 +29,8 @@ pub(super) struct Http {
     /// The first frames, which wait for the upgrade.
     frame: Option<Vec<u8>>,
     is_upgraded: bool,
+    /// With the upgrade, which saves a round trip.
+    has_asked_for_keys: bool,
     is_closing: bool,
     is_closed: bool,
 }
@@ -60,22 +65,30 @@ impl Http {
             }
             Request::Subscription(bucket) => {
                 self.frame = Some(Vec::new());
-                let target = target(&format!("/v1/buckets/{bucket}/subscription"));
-                let upgrade = lantern_subscription::frames::UPGRADE;
-                format!("GET {target}Connection: upgrade\r\nUpgrade: {upgrade}\r\n\r\n").into()
+                let target = target(&format!("/v1/buckets/{bucket}/subscription?keys=1"));
+                format!("GET {target}Connection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n").into()
             }
             Request::Frames(bytes) => match &mut self.frame {
                 Some(waiting) => {
                     waiting.extend_from_slice(bytes);
                     Vec::new()
                 }
-                None => bytes.into(),
+                None => self.unsaid(bytes).into(),
             },
         }
     }
 
     pub fn frame_to_send(&mut self) -> Option<Vec<u8>> {
-        self.frame.take_if(|_| self.is_upgraded)
+        let waiting = self.frame.take_if(|_| self.is_upgraded)?;
+        Some(self.unsaid(&waiting).into())
+    }
+
+    /// These frames, but for a first request for keys that the relay has answered already.
+    fn unsaid<'a>(&mut self, frames: &'a [u8]) -> &'a [u8] {
+        if frames.is_empty() || !std::mem::take(&mut self.has_asked_for_keys) {
+            return frames;
+        }
+        (frames.strip_prefix(&frames::Request::Keys.encode()[..])).unwrap_or(frames)
     }
 
     /// No more input will come.
@@ -189,6 +202,7 @@ impl Http {
             (_, retry_s, _) => (body, Some(Trouble::of_status(status, retry_s))),
         };
         self.is_upgraded = status == 101;
+        self.has_asked_for_keys = self.is_upgraded && header(KEYS_HEADER).is_some();
         self.frame.take_if(|_| refusal.is_some());
         self.go_on(end, expects);
         Ok(refusal.map(Piece::Refused))
@@ -197,4 +211,20 @@ impl Http {
 
 fn malformed() -> Trouble {
     io::Error::new(ErrorKind::InvalidData, "malformed HTTP response").into()
+}
+
+#[test]
+fn she_asks_for_keys_again_only_if_the_relay_did_not_take_the_upgrade_for_that() {
+    let keys = frames::Request::Keys.encode();
+    for (header, times) in [("", 2), ("lantern-keys: 1\r\n", 1)] {
+        let mut http = Http::default();
+        let bucket = lantern_protocol::Bucket(0);
+        http.request(Request::Subscription(bucket), "", "");
+        http.request(Request::Frames(&keys), "", "");
+        http.input = format!("HTTP/1.1 101 Switching Protocols\r\n{header}\r\n").into();
+        assert!(matches!(http.next(), Ok(None)));
+        let mut sent = http.frame_to_send().unwrap();
+        sent.extend(http.request(Request::Frames(&keys), "", ""));
+        assert_eq!(sent, keys.repeat(times));
+    }
 }

@@ -109,7 +109,9 @@ pub(crate) enum News {
 
 /// Who wants to leave HTTP.
 pub(crate) enum Caller {
-    Phone(Bucket, Option<WebSocket>),
+    /// With whether her request stands for a first frame that asks for keys.
+    Phone(Bucket, bool),
+    Browser(Bucket, WebSocket),
     Partner(links::Fellow),
 }
 
@@ -148,10 +150,17 @@ impl Subscriptions {
         }
     }
 
-    pub fn admit_phone(&self, bucket: Bucket, headers: &HeaderMap) -> Result<Caller, Refusal> {
+    pub fn admit_phone(
+        &self,
+        (bucket, wants_keys): (Bucket, bool),
+        headers: &HeaderMap,
+    ) -> Result<Caller, Refusal> {
         self.desk()?;
         self.shared.cache.source.pages(bucket)?;
-        Ok(Caller::Phone(bucket, WebSocket::asked_by(headers)))
+        Ok(match WebSocket::asked_by(headers) {
+            Some(socket) => Caller::Browser(bucket, socket),
+            None => Caller::Phone(bucket, wants_keys),
+        })
     }
 
     /// A place outside the phones' limit, if the server name is a partner's knock.
@@ -180,13 +189,19 @@ impl Subscriptions {
             return Ok(());
         };
         match (caller, place) {
-            (Caller::Phone(..), None) => return Ok(()),
-            (Caller::Phone(bucket, None), Some(place)) => {
-                phones.spawn(phone::serve(desk.clone(), bucket, stream, place))
-            }
-            (Caller::Phone(bucket, Some(socket)), Some(place)) => phones.spawn(
-                phone::serve_browser(desk.clone(), bucket, (socket, stream), place),
-            ),
+            (Caller::Phone(..) | Caller::Browser(..), None) => return Ok(()),
+            (Caller::Phone(bucket, wants_keys), Some(place)) => phones.spawn(phone::serve(
+                desk.clone(),
+                (bucket, wants_keys),
+                stream,
+                place,
+            )),
+            (Caller::Browser(bucket, socket), Some(place)) => phones.spawn(phone::serve_browser(
+                desk.clone(),
+                bucket,
+                (socket, stream),
+                place,
+            )),
             (Caller::Partner(relay), _) => {
                 let (socket, _inside) = (stream.get_mut().0, links.runtime.enter());
                 *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;

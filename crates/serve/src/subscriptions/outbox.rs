@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use lantern_feed::Network;
 use lantern_front::limits::UNREAD_BYTES;
 use lantern_subscription::wire::{self, Frame, HEAD_BYTES};
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ const WRITE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Peer {
-    Phone,
+    Phone(Network),
     Replica,
     /// The relay's own front or partner, which takes nothing of the uplink.
     Itself,
@@ -39,7 +40,7 @@ struct Unwritten {
 impl Outbox {
     pub fn new(peer: Peer) -> Self {
         let most_bytes = match peer {
-            Peer::Phone => UNREAD_BYTES,
+            Peer::Phone(_) => UNREAD_BYTES,
             Peer::Replica => 64 << 20,
             Peer::Itself => usize::MAX,
         };
@@ -128,7 +129,7 @@ impl Outbox {
 
     fn counted(&self, bytes: &[u8], is_backlog: bool) -> usize {
         // The front has a limit of its own for the answers of a phone's fetches.
-        match self.peer == Peer::Phone && is_backlog {
+        match matches!(self.peer, Peer::Phone(_)) && is_backlog {
             true => 1 << 10,
             false => bytes.len(),
         }
@@ -169,15 +170,19 @@ pub(super) async fn read_frame<T: Frame>(
 
 /// Answers the request to leave HTTP.
 pub(super) async fn switch(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+    stream.write_all(switching("").as_bytes()).await?;
+    stream.flush().await
+}
+
+/// That answer, with these further lines.
+pub(super) fn switching(headers: &str) -> String {
     let (upgrade, date) = (
         lantern_subscription::frames::UPGRADE,
         crate::response::date(),
     );
-    let head = format!(
-        "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: {upgrade}\r\ndate: {date}\r\n\r\n"
-    );
-    stream.write_all(head.as_bytes()).await?;
-    stream.flush().await
+    format!(
+        "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: {upgrade}\r\n{headers}date: {date}\r\n\r\n"
+    )
 }
 
 #[cfg(test)]

@@ -4,8 +4,9 @@
 //! frames as it is of the mesh, and gives whole readers the rest. The clock also hides how long one
 //! share's sums took.
 
+mod spare;
 #[cfg(test)]
-mod open;
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,19 +18,19 @@ use parking_lot::{Condvar, Mutex};
 
 use super::outbox::{Outbox, Peer};
 use crate::shared::Shared;
+use spare::Spare;
 
 const TICK_US: u64 = 5000;
 /// Idle time that may be made up in one burst.
 const BURST_US: u64 = 4 * TICK_US;
 /// How long a burst of the mesh can hold up the backlog. It never holds up new pages.
 const MOST_BEHIND_US: f64 = 1_000_000.0;
-/// No more of the backlog is worked out while this much waits.
-const BACKLOG_BYTES: usize = 2 << 20;
 /// Each byte of backlog makes way for at most this many of whole readers' new pages. So a crowd of
 /// feeds cannot stop it either.
 const YIELD_PER_BYTE: f64 = 3.0;
 
-/// Frames of one rank keep their order, and go before all of a later rank.
+/// One peer's frames of one rank keep their order. The first two ranks go before all of a later one, and the
+/// last two share what is left.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Rank {
     Small,
@@ -48,8 +49,9 @@ pub(super) struct Pacer {
 
 #[derive(Default)]
 struct State {
-    ranks: [VecDeque<Waiting>; 4],
-    backlog_bytes: usize,
+    /// The first two ranks.
+    urgent: [VecDeque<Waiting>; 2],
+    spare: Spare,
     /// To phones, and to replicas.
     sent: [u64; 2],
     has_stopped: bool,
@@ -79,12 +81,11 @@ impl Pacer {
                 continue;
             }
             let state = state.get_or_insert_with(|| self.state.lock());
-            state.backlog_bytes += if rank == Rank::Backlog {
-                bytes.len()
-            } else {
-                0
-            };
-            state.ranks[rank as usize].push_back((rank, outbox.clone(), bytes));
+            let waiting = (rank, outbox.clone(), bytes);
+            match state.urgent.get_mut(rank as usize) {
+                Some(queue) => queue.push_back(waiting),
+                None => state.spare.push(waiting),
+            }
         }
         if state.is_some() {
             self.has_frames.notify_one();
@@ -93,7 +94,7 @@ impl Pacer {
 
     /// Blocks while the uplink has enough backlog to be going on with.
     pub fn await_room(&self) {
-        let is_full = |it: &mut State| it.backlog_bytes > BACKLOG_BYTES && !it.has_stopped;
+        let is_full = |it: &mut State| it.spare.has_enough_backlog() && !it.has_stopped;
         self.has_room.wait_while(&mut self.state.lock(), is_full);
     }
 
@@ -116,8 +117,7 @@ impl Pacer {
     pub fn run(&self, shared: &Shared) {
         let (mut link, mut newest_bytes) = (Link::default(), 0);
         while !self.has_stopped() {
-            let is_idle =
-                |it: &mut State| it.ranks.iter().all(VecDeque::is_empty) && !it.has_stopped;
+            let is_idle = |it: &mut State| it.is_empty() && !it.has_stopped;
             let mut state = self.state.lock();
             if is_idle(&mut state) {
                 self.has_frames.wait_while(&mut state, is_idle);
@@ -181,34 +181,14 @@ impl Link {
 }
 
 impl State {
+    fn is_empty(&self) -> bool {
+        self.urgent.iter().all(VecDeque::is_empty) && self.spare.is_empty()
+    }
+
     fn pop(&mut self, has_spare: bool) -> Option<Waiting> {
-        let last = if has_spare { Rank::Backlog } else { Rank::New };
-        let (rank, outbox, bytes) = self.ranks[..=last as usize]
-            .iter_mut()
-            .find_map(VecDeque::pop_front)?;
-        self.backlog_bytes -= if rank == Rank::Backlog {
-            bytes.len()
-        } else {
-            0
-        };
+        let urgent = self.urgent.iter_mut().find_map(VecDeque::pop_front);
+        let (rank, outbox, bytes) = urgent.or_else(|| has_spare.then(|| self.spare.pop())?)?;
         self.sent[usize::from(outbox.peer == Peer::Replica)] += bytes.len() as u64;
         Some((rank, outbox, bytes))
     }
-}
-
-#[test]
-fn an_endless_backlog_leaves_most_of_the_link_to_whole_readers_new_pages_and_still_moves() {
-    const LINK_BYTES: usize = 10_000_000;
-    let (pacer, outbox) = (Pacer::default(), Arc::new(Outbox::new(Peer::Phone)));
-    pacer.send((0..500).map(|_| (Rank::Backlog, &outbox, vec![0; LINK_BYTES / 500])));
-    let (mut link, mut backlog, mut whole) = (Link::default(), 0, 0);
-    // The link sends a byte each microsecond, and whole readers take all that is left of it.
-    for now_us in (0..LINK_BYTES).step_by(TICK_US as usize) {
-        backlog += (link.take(&mut pacer.state.lock(), now_us as f64, 1.0 / UPLINK_PART)).1;
-        let left = now_us.saturating_sub(backlog + whole);
-        link.make_way(0, left);
-        whole += left;
-    }
-    assert!(whole > LINK_BYTES * 7 / 10, "whole readers got {whole}");
-    assert!(backlog > LINK_BYTES / 5, "the backlog got {backlog}");
 }

@@ -7,13 +7,16 @@ use std::time::Duration;
 use lantern_feed::Network;
 use lantern_front::{PhoneId, limits};
 use lantern_protocol::Bucket;
+use lantern_subscription::crowding::KEYS_HEADER;
 use lantern_subscription::frames::{ASK_KIND, Request, SharingNumber};
 use lantern_subscription::wire::{Frame, HEAD_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
 
 use super::desk::Desk;
-use super::outbox::{Outbox, Peer, read_frame, read_head, switch};
+use super::outbox::{Outbox, Peer, read_frame, read_head, switch, switching};
 use crate::admission::Place;
 use crate::browser::WebSocket;
 use crate::shared::{IDLE_LIMIT, OWN_BYTES};
@@ -22,12 +25,20 @@ const GOODBYE_LIMIT: Duration = Duration::from_secs(1);
 
 pub(super) async fn serve(
     desk: Arc<Desk>,
-    bucket: Bucket,
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    (bucket, wants_keys): (Bucket, bool),
+    mut stream: Box<TlsStream<TcpStream>>,
     mut place: Place,
 ) -> io::Result<()> {
-    switch(&mut stream).await?;
-    converse(&desk, (bucket, &mut place), &mut stream).await;
+    let mut first = Vec::new();
+    if wants_keys {
+        // It stays in the buffer, and shares a packet with the keys.
+        let head = switching(&format!("{KEYS_HEADER}: 1\r\n"));
+        io::Write::write_all(&mut stream.get_mut().1.writer(), head.as_bytes())?;
+        first = Request::Keys.encode();
+    } else {
+        switch(&mut stream).await?;
+    }
+    converse(&desk, (bucket, &mut place), (&first, &mut stream)).await;
     timeout(GOODBYE_LIMIT, stream.shutdown()).await?
 }
 
@@ -40,7 +51,9 @@ pub(super) async fn serve_browser(
     // A layout may grow while the connection lasts.
     let socket = socket.taking(2 * limits::request_bytes(&desk.moment()));
     socket
-        .carry(stream, |bytes| converse(&desk, (bucket, &mut place), bytes))
+        .carry(stream, |bytes| {
+            converse(&desk, (bucket, &mut place), (&[], bytes))
+        })
         .await
 }
 
@@ -56,13 +69,14 @@ impl Drop for Connected<'_> {
     }
 }
 
+/// She is taken to have sent `first` before the stream began.
 async fn converse(
     desk: &Desk,
     (bucket, place): (Bucket, &mut Place),
-    stream: impl AsyncRead + AsyncWrite,
+    (first, stream): (&[u8], impl AsyncRead + AsyncWrite),
 ) {
     let (network, ticket) = (place.network(), place.ticket.take());
-    let outbox = Arc::new(Outbox::new(Peer::Phone));
+    let outbox = Arc::new(Outbox::new(Peer::Phone(network)));
     let phone = desk.front(|front, _| {
         let phone = front.handle_phone(bucket, network);
         if let Some(ticket) = &ticket {
@@ -79,7 +93,7 @@ async fn converse(
     tokio::select! {
         biased;
         _ = outbox.write_to(writing, taken) => {}
-        _ = listen(desk, (phone, network), reading) => {}
+        _ = listen(desk, (phone, network), first.chain(reading)) => {}
     }
 }
 

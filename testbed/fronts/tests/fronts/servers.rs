@@ -116,6 +116,21 @@ impl Member {
 }
 
 #[test]
+fn an_upgrade_that_asks_for_keys_gets_them_with_no_further_request() {
+    run(Limits::default(), async |servers| {
+        let mut stream = dial(&servers.archive, 0).await.unwrap();
+        let head = request(&mut stream, "/v1/buckets/0/subscription?keys=1", "").await;
+        assert!(head.unwrap().contains("\r\nlantern-keys: 1\r\n"));
+        let mut frame = Vec::new();
+        while framed_bytes(&frame) != Some(frame.len()) {
+            frame.push(stream.read_u8().await.unwrap());
+        }
+        let reply = Reply::decode(frame.into());
+        assert!(matches!(reply, Ok(Reply::Keys { .. })));
+    });
+}
+
+#[test]
 fn a_phone_follows_and_fetches_and_its_shares_end_with_its_connection() {
     run(Limits::default(), async |servers| {
         (0..200).for_each(|_| servers.publish());

@@ -20,28 +20,6 @@ fn await_departure(shard: &mut Simulation, block: u64, within_ms: u64) {
     shard.rations.insert(1, 0);
 }
 
-/// The uplink has one queue for all that is fetched, so another phone's fetch waits for all of it.
-#[test]
-#[should_panic(expected = "open bug: greedy-runs-starve-wakeups")]
-fn one_network_cannot_queue_more_answers_than_the_uplink_carries_in_10_s() {
-    const UPLINK_KBIT: u64 = 2000;
-    let shard = &mut signed_shard(MAX_FETCH_PAGES, 1000);
-    shard.uplink_kbit = Some(UPLINK_KBIT);
-    let greedy = Vec::from_iter((0..16).map(|_| asking(shard, 16, 1)));
-    for reader in &greedy {
-        shard.blocked.insert(reader.phone);
-        reader.fetch(shard, 0..64);
-    }
-    shard.wait(1500);
-    let replies = greedy.iter().flat_map(|it| shard.receive(it.phone));
-    let bytes: usize = replies.map(|it| it.encode().len()).sum();
-    let queued_ms = 8 * bytes as u64 / UPLINK_KBIT;
-    assert!(
-        queued_ms <= PROMISED_MS,
-        "open bug: greedy-runs-starve-wakeups: {queued_ms} ms"
-    );
-}
-
 /// For a page whose block departs just after the strangers'. Her partner prepares two runs a second.
 fn wait_behind_strangers_ms(networks: u32) -> u64 {
     let shard = &mut signed_shard(3 * MAX_FETCH_PAGES, 1000);
