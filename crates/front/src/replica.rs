@@ -29,6 +29,10 @@ pub trait Replica {
     fn question_bytes(&self) -> usize {
         12 << 30
     }
+    /// The processors that it may use.
+    fn cores(&self) -> usize {
+        1
+    }
 }
 
 /// Each version's layout, whose id takes a hash of all its organizers.

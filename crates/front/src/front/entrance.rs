@@ -4,12 +4,12 @@
 //! which no priority can put last. So she must wait before she sends anything: for her handshake if she has said
 //! that she comes to subscribe, and otherwise for keys, without which she cannot share.
 //!
-//! Only a *window* of newcomers is on its way in, so a relay or a network that slows down gets fewer at once. It widens
-//! with each who is soon served, and narrows when relays are slow. That needs no figure for the machine.
+//! Only a *window* of newcomers is on its way in, so a relay or a network that slows down gets fewer at once. It has a
+//! fixed number of places for each core, and one more for each phone that was taken in during the last second.
 //! A few networks can fill it, but they cannot keep others out of it, and their queue is no crowd.
 //! See journal/crowds-at-the-door.md.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use lantern_feed::Network;
 use lantern_protocol::RelayId;
@@ -22,17 +22,22 @@ use crate::{Replica, limits};
 
 /// Partners dial a front that has just started within this time.
 const KEYS_WAIT_MS: u64 = 1000;
-/// The window while nobody waits, or one for every so many subscriptions, which show what the relay can do.
-const USUAL_WINDOW: usize = 32;
-const SUBSCRIPTIONS_A_PLACE: usize = 64;
-/// So that no lie can shut it.
-const LEAST_WINDOW: usize = 4;
+/// A return takes about half a second, mostly in round trips, so these keep a core about a third busy.
+const PLACES_A_CORE: usize = 256;
+/// All of them may upload, so there are no more places than the uplink passes such questions on in a second.
+const QUESTION_BYTES: usize = 38_000;
+/// But never fewer than this.
+const LEAST_PLACES: usize = 32;
+/// Each who was served adds a place for this long. So no more than that much work waits, however slow the machine.
+const CREDIT_MS: u64 = 1000;
+/// The window while pages are late. No lie can shut it.
+const LATE_WINDOW: usize = 4;
 /// Most who ask for keys want only the newest page's number, so those have so many places for each of a caller's.
-const ASKERS_A_PLACE: usize = 8;
-/// One who is served this soon after she was let in makes room for two.
+const ASKERS_A_PLACE: usize = 4;
+/// One who takes longer to be served adds no place. One whose handshake or upload takes longer is *overdue*.
 const SOON_MS: u64 = 2000;
-/// One who takes longer has a slow network, or has gone elsewhere.
-const ENTERING_MS: u64 = 4000;
+/// Her network may be full, so for this long she still keeps more of its callers out, but no other's.
+const OVERDUE_MS: u64 = 8000;
 /// One who has sent nothing for this long wanted only the keys.
 const ASKS_WITHIN_MS: u64 = 1000;
 /// A replica is slow if it keeps a few newcomers waiting for this long.
@@ -43,19 +48,17 @@ const MANY_NETWORKS: usize = 16;
 /// A partner speaks twice a second. If most take longer, the relay's own network is full.
 const HELD_UP_MS: u64 = 900;
 
-/// For this long after it was slow with a queue, the window is near all that it can take, and widens a quarter as fast.
+/// For this long after it was slow with a queue, its partners are likely to be slow for the same reason.
 const WARY_MS: u64 = 5000;
 
 /// A relay is crowded once phones have queued for this long, and says so this often.
 const SAY_EVERY_MS: u64 = 500;
 /// The same for so long after it has turned one away.
 const TURNS_AWAY_MS: u64 = 1000;
-/// A word lasts for about half of the queue's time, and a millisecond for each who was turned away, but at least this long.
+/// A word lasts for about the queue's time, and a millisecond for each who was turned away, but at least this long.
 const LEAST_CROWDED_MS: u64 = 5000;
-/// About how long a queue takes for each window of callers.
-const WINDOW_MS: u64 = 1000;
-/// A caller with no more windows ahead of her is told that her turn is near, and may keep that place beside another.
-const NEAR_WINDOWS: usize = 5;
+/// A caller who is expected to be in this soon is told that her turn is near, and may keep that place beside another.
+const NEAR_MS: u64 = 5000;
 
 /// A connection that waits for its handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,10 +71,15 @@ pub(super) struct Entrance {
     callers_begun: u64,
     /// When the front first looked at its clock.
     opened_ms: Option<u64>,
-    window: usize,
     entering: BTreeMap<Entrant, Entry>,
-    /// Those that have not widened the window yet, in askers' places.
-    soon_served: usize,
+    /// How many were found to be served at each look of the last [`CREDIT_MS`].
+    served: VecDeque<(u64, usize)>,
+    /// The window, as of the last look.
+    window: usize,
+    /// Those who had then been let in a while ago, and had no handshake yet.
+    ungreeted: usize,
+    /// Pages are late, or the relay's own network is full.
+    is_behind: bool,
     /// By its own doing or its network's, or by that of more partners than could lie.
     is_slow: bool,
     wary_until_ms: u64,
@@ -107,7 +115,13 @@ struct Entry {
 enum Stage {
     /// The relay has not begun her handshake.
     Ungreeted,
-    Greeted,
+    /// Her handshake or her question is on its way.
+    Sending {
+        since_ms: u64,
+    },
+    Overdue {
+        since_ms: u64,
+    },
     HasKeys {
         since_ms: u64,
     },
@@ -142,7 +156,8 @@ impl Front {
     /// Her handshake has begun.
     pub fn handle_greeted(&mut self, caller: CallerId, replica: &impl Replica) {
         let entering = self.entrance.entering.entry(Entrant::Caller(caller));
-        entering.and_modify(|it| (it.let_in_ms, it.stage) = (replica.now().ms, Stage::Greeted));
+        let since_ms = replica.now().ms;
+        entering.and_modify(|it| it.stage = Stage::Sending { since_ms });
     }
 
     /// Some phone's handshake has begun, whether or not she was a caller.
@@ -170,10 +185,10 @@ impl Front {
     /// For the notices that she gets.
     pub fn is_near(&self, caller: CallerId) -> bool {
         let entrance = &self.entrance;
+        let soon_in = (NEAR_MS / CREDIT_MS) as usize * entrance.pace();
         !entrance.takes_nobody
-            && !entrance
-                .callers
-                .is_behind(caller, NEAR_WINDOWS * entrance.window)
+            && (soon_in.checked_sub(entrance.ungreeted))
+                .is_some_and(|it| !entrance.callers.is_behind(caller, it))
     }
 
     /// What to tell callers who are not near while a majority is crowded, and after how long to tell them again.
@@ -197,61 +212,31 @@ impl Front {
         }
         let was_empty = self.entrance.askers.is_empty();
         (self.entrance.askers).join(phone, self.phones[&phone].network);
-        if was_empty && !self.entrance.is_slow {
+        if was_empty && !self.entrance.is_behind {
             self.let_askers_in(replica);
         }
     }
 
     pub(super) fn watch_entrance(&mut self, replica: &impl Replica) {
-        let (now_ms, mut slow) = (replica.now().ms, BTreeMap::<_, usize>::new());
+        let now_ms = replica.now().ms;
         self.entrance.opened_ms.get_or_insert(now_ms);
-        self.forget_entered(replica);
-        // Each network counts once, since its callers also wait behind its own handshakes.
-        let mut ungreeted = HashSet::new();
-        for entry in self.entrance.entering.values() {
-            match entry.stage {
-                Stage::Ungreeted if now_ms >= entry.let_in_ms + SLOW_MS => {
-                    *slow.entry(self.me).or_default() +=
-                        usize::from(ungreeted.insert(entry.network))
-                }
-                Stage::Subscribed { since_ms, share } if now_ms >= since_ms + SLOW_MS => {
-                    let heard =
-                        (self.holding_up(share, replica)).filter(|it| self.hears(*it, now_ms));
-                    heard.for_each(|relay| *slow.entry(relay).or_default() += 1);
-                }
-                _ => {}
-            }
-        }
-        slow.retain(|_, newcomers| *newcomers >= FEW);
+        let (served, slow) = self.review_entering(replica);
         // By the last look at the clock, since the front itself may have been stopped.
         let held_up =
             (self.links.values()).filter(|it| self.watched_at_ms >= it.heard_at_ms + HELD_UP_MS);
-        let is_slow = self.overload.is_late
-            || slow.contains_key(&self.me)
-            || slow.len() > limits::spare_replicas(replica)
-            || 2 * held_up.count() >= self.links.len().max(1);
+        let is_behind = self.overload.is_late || 2 * held_up.count() >= self.links.len().max(1);
+        let is_slow =
+            is_behind || slow.contains(&self.me) || slow.len() > limits::spare_replicas(replica);
 
-        let usual = USUAL_WINDOW.max(self.subscriptions.len() / SUBSCRIPTIONS_A_PLACE);
         let entrance = &mut self.entrance;
-        entrance.is_slow = is_slow;
+        (entrance.is_behind, entrance.is_slow) = (is_behind, is_slow);
         if is_slow && entrance.waiting() > 0 {
             entrance.wary_until_ms = now_ms + WARY_MS;
         }
-        let for_a_place = ASKERS_A_PLACE
-            * if now_ms < entrance.wary_until_ms {
-                4
-            } else {
-                1
-            };
-        entrance.slow_partners = slow.into_keys().filter(|_| !is_slow).collect();
-        let (window, more) = (entrance.window, entrance.soon_served / for_a_place);
-        entrance.soon_served %= for_a_place;
-        entrance.window = match (is_slow, entrance.waiting()) {
-            (true, _) => LEAST_WINDOW.max(window - window.div_ceil(20)),
-            (false, 0) if window > usual => window - window.div_ceil(100),
-            (false, 0) => usual.min(window + window.div_ceil(20)),
-            (false, _) => window + more,
-        };
+        entrance.slow_partners = if is_slow { BTreeSet::new() } else { slow };
+        entrance.served.retain(|it| now_ms < it.0 + CREDIT_MS);
+        entrance.served.push_back((now_ms, served));
+        entrance.window = places(replica) + entrance.credit();
         self.let_askers_in(replica);
         self.let_callers_in(replica);
         self.say_if_crowded(replica);
@@ -262,9 +247,12 @@ impl Front {
         if self.overload.is_full {
             return;
         }
-        let all = self.entrance.window;
-        let holders = self.place_holders((true, all), replica);
-        for (caller, network) in self.entrance.callers.admit(all, &holders) {
+        let entrance = &mut self.entrance;
+        let all = match entrance.is_behind {
+            true => LATE_WINDOW,
+            false => entrance.window,
+        };
+        for (caller, network) in entrance.callers.admit(all, (&entrance.entering, true)) {
             let entry = Entry {
                 network,
                 was_caller: true,
@@ -280,29 +268,15 @@ impl Front {
 
     /// A few always get their keys, since they may need them to leave a slow replica.
     fn let_askers_in(&mut self, replica: &impl Replica) {
-        let admitted = if self.entrance.is_slow {
-            self.entrance.askers.take(LEAST_WINDOW)
-        } else {
-            let all = ASKERS_A_PLACE * self.entrance.window;
-            let holders = self.place_holders((false, all), replica);
-            self.entrance.askers.admit(all, &holders)
+        let entrance = &mut self.entrance;
+        let all = ASKERS_A_PLACE * entrance.window;
+        let admitted = match entrance.is_behind {
+            true => entrance.askers.take(LATE_WINDOW),
+            false => entrance.askers.admit(all, (&entrance.entering, false)),
         };
         for (phone, _) in admitted {
             self.give_keys(phone, replica);
         }
-    }
-
-    /// The network in each of all these places that is taken, for callers or for askers.
-    fn place_holders(
-        &mut self,
-        (for_callers, all): (bool, usize),
-        replica: &impl Replica,
-    ) -> Vec<Network> {
-        if self.entrance.entering.len() >= all {
-            self.forget_entered(replica);
-        }
-        let taken = (self.entrance.entering.values()).filter(|it| it.was_caller == for_callers);
-        taken.map(|it| it.network).collect()
     }
 
     /// Whether partners may still be dialling it.
@@ -326,7 +300,7 @@ impl Front {
             && let Stage::Subscribed { since_ms, share } = entry.stage
             && share == ended
         {
-            entry.stage = Stage::HasKeys { since_ms };
+            entry.stage = Stage::Sending { since_ms };
         }
     }
 
@@ -341,49 +315,48 @@ impl Front {
         entry.or_insert(new).stage = stage;
     }
 
-    /// Takes those out of the window who are served, or who take too long.
-    fn forget_entered(&mut self, replica: &impl Replica) {
-        let (now_ms, mut entering) = (
-            replica.now().ms,
-            std::mem::take(&mut self.entrance.entering),
-        );
-        let (mut served, mut content, mut has_subscriber) = (0, 0, false);
-        entering.retain(
-            |entrant,
-             &mut Entry {
-                 was_caller,
-                 let_in_ms,
-                 stage,
-                 ..
-             }| {
-                let (is_in, count) = match (entrant, stage) {
-                    (_, Stage::Ungreeted) => return true,
-                    (_, Stage::Subscribed { share, .. }) => {
-                        has_subscriber = true;
-                        (
-                            self.holding_up(share, replica).next().is_none(),
-                            &mut served,
-                        )
-                    }
-                    (Entrant::Phone(phone), Stage::HasKeys { since_ms }) => {
-                        let is_quiet = self.phones[phone].uploading == 0;
-                        (
-                            is_quiet && now_ms >= since_ms + ASKS_WITHIN_MS,
-                            &mut content,
-                        )
-                    }
-                    _ => (false, &mut served),
-                };
-                if is_in && now_ms < let_in_ms + SOON_MS {
-                    *count += if was_caller { ASKERS_A_PLACE } else { 1 };
+    /// Takes those out of the window who are served, or who take too long. Returns how many were soon served, and the
+    /// replicas that keep a few waiting.
+    fn review_entering(&mut self, replica: &impl Replica) -> (usize, BTreeSet<RelayId>) {
+        let now_ms = replica.now().ms;
+        let (mut served, mut slow) = (0, BTreeMap::<_, usize>::new());
+        // Each network counts once, since its callers also wait behind its own handshakes.
+        let mut ungreeted = HashSet::new();
+        let mut entering = std::mem::take(&mut self.entrance.entering);
+        entering.retain(|entrant, entry| match entry.stage {
+            Stage::Ungreeted => {
+                ungreeted.extend((now_ms >= entry.let_in_ms + SLOW_MS).then_some(entry.network));
+                true
+            }
+            Stage::Sending { since_ms } => {
+                if now_ms >= since_ms + SOON_MS {
+                    entry.stage = Stage::Overdue { since_ms: now_ms };
                 }
-                let waits_for_relays = matches!(stage, Stage::Subscribed { .. });
-                !is_in && (waits_for_relays || now_ms < let_in_ms + ENTERING_MS)
+                true
+            }
+            Stage::Overdue { since_ms } => now_ms < since_ms + OVERDUE_MS,
+            Stage::HasKeys { since_ms } => match entrant {
+                Entrant::Phone(phone) if self.phones[phone].uploading > 0 => {
+                    entry.stage = Stage::Sending { since_ms };
+                    true
+                }
+                _ => now_ms < since_ms + ASKS_WITHIN_MS,
             },
-        );
+            Stage::Subscribed { since_ms, share } => {
+                let mut awaited = self.holding_up(share, replica).peekable();
+                let waits = awaited.peek().is_some();
+                served += usize::from(!waits && now_ms < entry.let_in_ms + SOON_MS);
+                if now_ms >= since_ms + SLOW_MS {
+                    let heard = awaited.filter(|it| self.hears(*it, now_ms));
+                    heard.for_each(|relay| *slow.entry(relay).or_default() += 1);
+                }
+                waits
+            }
+        });
         self.entrance.entering = entering;
-        // Where others subscribe, a quiet one's question may be stuck on its way.
-        self.entrance.soon_served += if has_subscriber { served } else { content };
+        *slow.entry(self.me).or_default() += ungreeted.len();
+        slow.retain(|_, newcomers| *newcomers >= FEW);
+        (served, slow.into_keys().collect())
     }
 
     /// The replicas that a new subscription waits for: to take its question, or to answer a page that is here.
@@ -410,6 +383,7 @@ impl Front {
         let ungreeted = (entrance.entering.values().filter(is_kept)).map(|it| it.network);
         let ungreeted = Vec::from_iter(ungreeted);
         let waiting = (entrance.waiting() + ungreeted.len()) as u64;
+        entrance.ungreeted = ungreeted.len();
         entrance.callers.trim();
         entrance.askers.trim();
         entrance.queued_ms = (waiting > 0).then(|| entrance.queued_ms.unwrap_or(now.ms));
@@ -424,12 +398,12 @@ impl Front {
             && (entrance.words.get(&self.me)).is_none_or(|it| has_passed(it.1))
         {
             let returning = (entrance.turned_away_ms).map_or(0, |it| it.0.saturating_sub(now.ms));
-            let lasts_ms = (WINDOW_MS / 2 * waiting / entrance.window as u64 + returning)
+            let lasts_ms = (CREDIT_MS * waiting / entrance.pace() as u64 + returning)
                 .clamp(LEAST_CROWDED_MS, MOST_CROWDED_MS.into());
             let least_wait_ms = match entrance.takes_nobody {
                 true => u32::MAX,
                 false => {
-                    (WINDOW_MS * entrance.callers.next_round() as u64 / entrance.window as u64)
+                    (CREDIT_MS * entrance.callers.next_round() as u64 / entrance.pace() as u64)
                         as u32
                 }
             };
@@ -444,6 +418,13 @@ impl Front {
     }
 }
 
+/// The part of the window that is fixed.
+fn places(replica: &impl Replica) -> usize {
+    let carried = 1_000_000_u64.checked_div(limits::uplink_us(QUESTION_BYTES, replica));
+    let carried = carried.map_or(usize::MAX, |it| LEAST_PLACES.max(it as usize));
+    carried.min(PLACES_A_CORE * replica.cores())
+}
+
 impl Entrance {
     pub fn new() -> Self {
         Self {
@@ -451,9 +432,11 @@ impl Entrance {
             askers: Queue::new(),
             callers_begun: 0,
             opened_ms: None,
-            window: USUAL_WINDOW,
             entering: BTreeMap::new(),
-            soon_served: 0,
+            served: VecDeque::new(),
+            window: LEAST_PLACES,
+            ungreeted: 0,
+            is_behind: false,
             is_slow: false,
             wary_until_ms: 0,
             slow_partners: BTreeSet::new(),
@@ -486,6 +469,15 @@ impl Entrance {
     pub fn hang_up(&mut self, phone: PhoneId) {
         self.askers.leave(phone);
         self.entering.remove(&Entrant::Phone(phone));
+    }
+
+    fn credit(&self) -> usize {
+        self.served.iter().map(|it| it.1).sum()
+    }
+
+    /// How many it expects to take in for each [`CREDIT_MS`].
+    fn pace(&self) -> usize {
+        LEAST_PLACES.max(self.credit())
     }
 
     fn waiting(&self) -> usize {
@@ -529,34 +521,52 @@ impl<T: Copy + Ord> Queue<T> {
         std::iter::from_fn(next).take(most).collect()
     }
 
-    /// Those who get one of `all` places, of which the `holders` have one each. What a network holds beyond
-    /// its part keeps out only the networks that have their part too.
-    fn admit(&mut self, all: usize, holders: &[Network]) -> Vec<(T, Network)> {
-        let mut admitted = self.take(all.saturating_sub(holders.len()));
+    /// Those who get one of `all` places, which those who are entering as callers, or as askers, hold. What a network
+    /// holds beyond its part, or overdue, keeps out only the networks that have their part too.
+    fn admit(
+        &mut self,
+        all: usize,
+        (entering, as_callers): (&BTreeMap<Entrant, Entry>, bool),
+    ) -> Vec<(T, Network)> {
+        if entering.len() + self.waiting.len() <= all {
+            return self.take(all);
+        }
+        let holders = entering.values().filter(|it| it.was_caller == as_callers);
+        let mut admitted = self.take(all.saturating_sub(holders.clone().count()));
         if self.is_empty() {
             return admitted;
         }
-        let (part, mut held) = (all.div_ceil(MANY_NETWORKS), HashMap::<_, usize>::new());
-        for network in holders.iter().chain(admitted.iter().map(|it| &it.1)) {
-            *held.entry(*network).or_default() += 1;
+        let part = all.div_ceil(MANY_NETWORKS);
+        let (mut held, mut counted) = (HashMap::<_, usize>::new(), 0);
+        let holders = holders.map(|it| (it.network, matches!(it.stage, Stage::Overdue { .. })));
+        for (network, is_overdue) in holders.chain(admitted.iter().map(|it| (it.1, false))) {
+            let held = held.entry(network).or_default();
+            *held += 1;
+            counted += usize::from(*held <= part && !is_overdue);
         }
-        let counted: usize = held.values().map(|it| part.min(*it)).sum();
-        for _ in counted..all {
-            let mut waiting = (self.waiting.iter()).map(|(place, network)| (place.1, *network));
-            let Some((who, network)) = waiting.find(|it| held.get(&it.1) < Some(&part)) else {
-                break;
-            };
+        let waiting = (self.waiting.iter()).map(|(place, network)| (place.1, *network));
+        let within_part = waiting.filter(|(_, network)| {
+            let held = held.entry(*network).or_default();
+            *held += 1;
+            *held <= part
+        });
+        for (who, network) in Vec::from_iter(within_part.take(all.saturating_sub(counted))) {
             self.leave(who);
-            *held.entry(network).or_default() += 1;
             admitted.push((who, network));
         }
         admitted
     }
 
-    /// Whether more than so many go first.
+    /// Whether more than so many go first. It counts from both ends, since most join near the back.
     fn is_behind(&self, who: T, many: usize) -> bool {
-        (self.places.get(&who))
-            .is_some_and(|turn| self.waiting.range(..(*turn, who)).nth(many).is_some())
+        self.places.get(&who).is_some_and(|turn| {
+            let ahead = self.waiting.range(..(*turn, who));
+            let mut rest = self.waiting.range((*turn, who)..);
+            match ahead.take(many + 1).position(|_| rest.next().is_none()) {
+                Some(all_the_rest) => self.waiting.len() - all_the_rest > many,
+                None => self.waiting.range(..(*turn, who)).nth(many).is_some(),
+            }
+        })
     }
 
     /// How many have the next turn, which is the most that a new network would wait for.

@@ -297,4 +297,9 @@ impl Replica for Moment<'_> {
     fn question_bytes(&self) -> usize {
         self.question_bytes
     }
+
+    fn cores(&self) -> usize {
+        static CORES: OnceLock<usize> = OnceLock::new();
+        *CORES.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
 }

@@ -41,7 +41,7 @@ impl Reader {
     }
 
     fn request(&mut self, shard: &mut Simulation, partner: usize) -> Request {
-        self.number += 1;
+        self.number = self.number.wrapping_add(1);
         let (key, front) = (
             key(shard, self.phone.0, partner),
             RelayId(self.phone.0 as u16),
@@ -176,10 +176,10 @@ fn a_caller_keeps_her_place_at_the_door_while_the_front_waits_for_her_question()
     let shard = &mut signed_shard(1, 1000);
     let mut reader = Reader::new(shard, 2, 0);
     reader.asker.forget_bytes();
-    (0..200).for_each(|it| _ = shard.call(0, it));
+    (0..600).for_each(|it| _ = shard.call(0, it));
     shard.wait(100);
     let let_in = std::mem::take(&mut shard.let_in);
-    assert!((1..100).contains(&let_in.len()));
+    assert!((1..300).contains(&let_in.len()));
     for (_, caller) in let_in {
         reader.phone = shard.connect(0, 0);
         shard.fronts[0].handle_caller_gone(caller, Some(reader.phone.1));

@@ -174,7 +174,7 @@ fn a_crowd_from_60_networks_gets_notices_and_no_more_places_than_the_window() {
     let shard = &mut shard(1, 1000);
     call_everywhere(shard, 6000, 60);
     let let_in: usize = (0..15).map(|_| stall(shard, Stall::InHandshake)).sum();
-    assert_eq!(let_in, 6 * 32);
+    assert_eq!(let_in, 6 * 256);
     assert_eq!(crowded_relays(shard, 0), Some(vec![0, 1, 2, 3, 4, 5]));
 }
 
@@ -198,7 +198,7 @@ fn one_from_many_networks_is_said_to_be_in_everybodys_way() {
     let shard = &mut shard(1, 1000);
     call_everywhere(shard, 1000, 1000);
     (0..15).for_each(|_| _ = stall(shard, Stall::InHandshake));
-    assert_eq!(least_waits_ms(shard), [(1000 - 32) * 1000 / 32; 6]);
+    assert_eq!(least_waits_ms(shard), [(1000 - 256) * 1000 / 32; 6]);
     let caller = shard.call(0, 1000);
     assert!(!shard.fronts[0].is_near(caller));
 }
@@ -226,4 +226,51 @@ fn nor_does_one_that_holds_every_place_for_keys() {
     shard.send(other, Request::Keys);
     shard.wait(2 * TICK_MS);
     assert!(matches!(shard.receive(other)[..], [Reply::Keys { .. }]));
+}
+
+/// At a relay where so many networks have callers who stall.
+fn newcomers_wait_ms(networks: u32) -> u64 {
+    let shard = &mut shard(1, 1000);
+    (0..5 * networks).for_each(|it| _ = shard.call(0, it % networks));
+    (0..10).for_each(|_| _ = stall(shard, Stall::InHandshake));
+    let newcomer = (0, shard.call(0, networks));
+    let is_in = |_: &u64| {
+        shard.settle();
+        shard.wait(TICK_MS);
+        let is_in = shard.let_in.contains(&newcomer);
+        for (front, caller) in std::mem::take(&mut shard.let_in) {
+            shard.shake_hands(front, Some(caller));
+        }
+        shard.shake_hands(0, None);
+        is_in
+    };
+    let mut waits_ms = (TICK_MS..60_000).step_by(TICK_MS as usize);
+    waits_ms.find(is_in).unwrap_or(60_000)
+}
+
+#[test]
+fn a_newcomer_is_let_in_within_10_s_though_many_networks_stall() {
+    assert!(newcomers_wait_ms(8) <= 1000);
+    assert!(newcomers_wait_ms(128) <= 2000);
+    assert!(newcomers_wait_ms(1000) <= 10_000);
+}
+
+#[test]
+fn networks_whose_handshakes_crawl_get_no_more_callers_for_a_while_and_keep_no_other_out() {
+    let shard = &mut shard(1, 1000);
+    (0..5000).for_each(|it| _ = shard.call(0, it % 16));
+    let let_in: usize = (0..90).map(|_| stall(shard, Stall::InHandshake)).sum();
+    assert_eq!(let_in, 256);
+    let other = (0, shard.call(0, 16));
+    shard.wait(TICK_MS);
+    assert_eq!(shard.let_in, [other]);
+}
+
+#[test]
+fn a_thin_uplink_has_places_for_no_more_uploads_than_it_passes_on_in_a_second() {
+    let shard = &mut shard(1, 1000);
+    shard.uplink_kbit = Some(30_400);
+    shard.wait(TICK_MS);
+    (0..1000).for_each(|it| _ = shard.call(0, it));
+    assert_eq!(stall(shard, Stall::InHandshake), 100);
 }
