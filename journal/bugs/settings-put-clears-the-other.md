@@ -1,11 +1,11 @@
-# Open: `PUT /settings` clears a setting that it does not name
+# `PUT /settings` cleared a setting that it did not name
 
-**Found by** a model that tested the command-line clients.
+**Found by** a model that tested the command-line clients, by reading.
 
-**How it shows.** A program sends only `erase_after_days`. The backup folder is cleared, so automatic backups end. `lantern org` reads both settings first, and is not affected. This was found by reading, and has not been run.
+**How it showed.** A program sent only `erase_after_days`. The backup folder was cleared, so automatic backups ended.
 
-**Cause.** `Preferences` takes a missing field for null, and the call replaces both.
+**Cause.** `Preferences` took a missing field for null, and the call replaced both.
 
-**Untried cure.** Keep a setting that the request leaves out, and clear one only for null.
+**Fix.** A setting that the request leaves out stays, and only null clears one. The worker puts the two together, so two requests at once cannot undo each other.
 
-**Test.** None yet.
+**Test.** `a_setting_that_a_request_leaves_out_stays`.

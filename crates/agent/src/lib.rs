@@ -72,7 +72,7 @@ pub use outbox::audience::{Audience, Filter, Mix, any_of};
 pub use outbox::texts::{Texts, Variant};
 pub use outbox::unreached::{Miss, Unreached};
 pub use profile::Login;
-pub use profile::{Preferences, Route};
+pub use profile::{NewPreferences, Preferences, Route};
 pub use review::{AlertDecision, Decisions, InvitationDecision, Review};
 pub use roster::answers::{Answer, Answers};
 pub use roster::change::{Change, Differing, Upserted};

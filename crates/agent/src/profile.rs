@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use lantern_link::dial::Proxy;
 use lantern_protocol::OrganizerId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::error::{Error, Result};
 use crate::store::{Store, row};
@@ -21,6 +21,29 @@ pub struct Preferences {
     pub backup_folder: Option<PathBuf>,
     /// Alerts are erased this long after they end.
     pub erase_after_days: Option<u16>,
+}
+
+/// A change of [`Preferences`]. A setting that it leaves out stays, and null clears one.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewPreferences {
+    #[serde(deserialize_with = "given")]
+    pub backup_folder: Option<Option<PathBuf>>,
+    #[serde(deserialize_with = "given")]
+    pub erase_after_days: Option<Option<u16>>,
+}
+
+fn given<'a, D: Deserializer<'a>, T: Deserialize<'a>>(from: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
+}
+
+impl NewPreferences {
+    pub(crate) fn over(self, old: Preferences) -> Preferences {
+        Preferences {
+            backup_folder: self.backup_folder.unwrap_or(old.backup_folder),
+            erase_after_days: self.erase_after_days.unwrap_or(old.erase_after_days),
+        }
+    }
 }
 
 /// How relays are reached: through a SOCKS5 proxy, or with "none" directly.

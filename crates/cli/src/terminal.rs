@@ -1,12 +1,32 @@
 //! Printing what people typed.
 
-use std::io::{Write, stderr, stdout};
+use std::io::{self, ErrorKind, Write, stderr, stdout};
 
+use anyhow::Context;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
-/// Prints one line: the value as JSON, or what `describe` says of it.
+/// Prints one line: the value as JSON, or what `describe` says of it. If nothing reads the output any more,
+/// as after `head`, the command goes on, and ends as it would have.
 pub fn answer<T: serde::Serialize>(
+    value: &T,
+    json: bool,
+    describe: impl FnOnce(&T) -> String,
+) -> anyhow::Result<()> {
+    unless_unread(deliver(value, json, describe))
+}
+
+/// Takes it for no failure that nothing reads the output.
+pub fn unless_unread(printed: anyhow::Result<()>) -> anyhow::Result<()> {
+    let is_unread = |it: &io::Error| it.kind() == ErrorKind::BrokenPipe;
+    match printed {
+        Err(error) if error.downcast_ref().is_some_and(is_unread) => Ok(()),
+        printed => printed,
+    }
+}
+
+/// As [`answer`], for a line without which there is no point in going on.
+pub fn deliver<T: serde::Serialize>(
     value: &T,
     json: bool,
     describe: impl FnOnce(&T) -> String,
@@ -15,7 +35,7 @@ pub fn answer<T: serde::Serialize>(
         true => serde_json::to_string(value)?,
         false => describe(value),
     };
-    Ok(writeln!(stdout(), "{line}")?)
+    writeln!(stdout(), "{line}").context("cannot print the answer")
 }
 
 /// A line on standard error. Unlike `eprintln!`, it does not end the program when the disk is full.

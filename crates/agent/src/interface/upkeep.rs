@@ -9,7 +9,9 @@ use crate::duties::{backups, erasing, following_status, review, status, upkeep};
 use crate::profile::BackupMark;
 use crate::roster::person::check_limit;
 use crate::worker::Worker;
-use crate::{AlertId, Decisions, Error, Preferences, Result, Review, Status, store};
+use crate::{
+    AlertId, Decisions, Error, NewPreferences, Preferences, Result, Review, Status, store,
+};
 
 const HELD_BACKUPS: usize = 16;
 const REVIEW_POLL: Duration = Duration::from_millis(50);
@@ -111,15 +113,14 @@ impl Agent {
         self.read(|it| it.profile.preferences.clone()).await
     }
 
-    pub async fn set_preferences(&self, preferences: Preferences) -> Result<()> {
+    /// Returns them as they now are.
+    pub async fn set_preferences(&self, new: NewPreferences) -> Result<Preferences> {
         let known = self.preferences().await?.backup_folder;
-        if preferences.erase_after_days == Some(0) {
+        if new.erase_after_days == Some(Some(0)) {
             return Err(Error::Invalid("alerts are kept for at least a day".into()));
         }
-        if let Some(folder) = preferences
-            .backup_folder
-            .clone()
-            .filter(|it| Some(it) != known.as_ref())
+        if let Some(folder) =
+            (new.backup_folder.clone().flatten()).filter(|it| Some(it) != known.as_ref())
         {
             let unusable = |reason: &dyn std::fmt::Display| {
                 format!("backups cannot go to {}: {reason}", folder.display())
@@ -132,7 +133,9 @@ impl Agent {
             tried.map_err(|error| Error::Invalid(unusable(&error)))?;
         }
         self.call(|it| {
-            upkeep::set_preferences(&mut it.books, &mut it.backups, &mut it.erasing, preferences)
+            let all = new.over(it.books.profile.preferences.clone());
+            upkeep::set_preferences(&mut it.books, &mut it.backups, &mut it.erasing, all.clone())?;
+            Ok(all)
         })
         .await
     }

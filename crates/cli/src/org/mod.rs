@@ -87,25 +87,20 @@ pub fn run(Args { dir, json, command }: Args) -> Result<ExitCode> {
         Command::Deputies(command) => deputies::run(command, &dir, json),
         Command::Tokens(args) => tokens::run(args, &tokens::client(&dir)?, json),
     };
-    outcome.or_else(
-        |error| match (error.downcast_ref(), error.downcast_ref::<std::io::Error>()) {
-            (Some(ClientError::Problem(problem)), _) => {
-                remark(&format!("lantern: {}", plain(&problem.error)));
-                if problem.error == lantern_agent::Error::Forbidden.to_string() {
-                    remark("A deputy unlocked the agent. As its owner, run `lantern org unlock`.");
-                }
-                for line in answers::describe(&problem.departures) {
-                    remark(&line);
-                }
-                Ok(problem
-                    .refusal
-                    .as_ref()
-                    .map_or(ExitCode::FAILURE, |_| REFUSED.into()))
+    outcome.or_else(|error| match error.downcast_ref() {
+        Some(ClientError::Problem(problem)) => {
+            remark(&format!("lantern: {}", plain(&problem.error)));
+            if problem.error == lantern_agent::Error::Forbidden.to_string() {
+                remark("A deputy unlocked the agent. As its owner, run `lantern org unlock`.");
             }
-            (_, Some(error)) if error.kind() == std::io::ErrorKind::BrokenPipe => {
-                Ok(ExitCode::SUCCESS)
+            for line in answers::describe(&problem.departures) {
+                remark(&line);
             }
-            _ => Err(error),
-        },
-    )
+            Ok(problem
+                .refusal
+                .as_ref()
+                .map_or(ExitCode::FAILURE, |_| REFUSED.into()))
+        }
+        _ => Err(error),
+    })
 }

@@ -14,7 +14,7 @@ use lantern_notification::find_codes;
 use serde_json::Value;
 
 use super::{answers, show};
-use crate::terminal::{answer, plain};
+use crate::terminal::{answer, deliver, plain, unless_unread};
 
 /// Entries in one request.
 const SLICE: usize = 2_000;
@@ -180,11 +180,9 @@ pub fn run(command: Command, client: &Client, json: bool) -> Result<ExitCode> {
                 invited: not_invited.then_some(false),
                 ..PeopleQuery::default()
             };
-            each_page(client, query, |page| {
-                page.people
-                    .iter()
-                    .try_for_each(|it| answer(it, json, describe))
-            })?;
+            unless_unread(each_page(client, query, |page| {
+                (page.people.iter()).try_for_each(|it| deliver(it, json, describe))
+            }))?;
         }
         Command::Groups => {
             let describe = |it: &Group| {
@@ -308,7 +306,7 @@ fn invite(client: &Client, args: Invite, json: bool) -> Result<()> {
             "Their present phone is shared with {others}, whom this invitation does not move."
         );
     }
-    answer(&invited, json, |invited| invited.invitation.clone())
+    deliver(&invited, json, |invited| invited.invitation.clone())
 }
 
 fn field(text: &str) -> Result<(String, String)> {
@@ -417,7 +415,11 @@ fn invite_all(client: &Client, args: Invite, json: bool) -> Result<()> {
                 .map(|text| plain(text))
                 .join("\t")
         };
-        progress.suspend(|| invited.iter().try_for_each(|it| answer(it, json, describe)))
+        progress.suspend(|| {
+            invited
+                .iter()
+                .try_for_each(|it| deliver(it, json, describe))
+        })
     })
 }
 

@@ -8,7 +8,7 @@ use lantern_agent::http::Client;
 use lantern_agent::{Grant, Issued, Kind, SendGrant, Token};
 use serde_json::{Value, json};
 
-use crate::terminal::{answer, plain, remark, time};
+use crate::terminal::{answer, deliver, plain, remark, time};
 
 #[derive(clap::Args)]
 #[command(
@@ -90,7 +90,7 @@ pub fn run(args: Args, client: &Client, json: bool) -> Result<ExitCode> {
             add(it.name, Grant::Send(grant))?
         }
     };
-    answer(&issued, json, |it| it.token.clone())?;
+    deliver(&issued, json, |it| it.token.clone())?;
     remark("Give that to the script now. It is not shown again.");
     Ok(ExitCode::SUCCESS)
 }

@@ -23,8 +23,8 @@ use super::{bodies, downloads};
 use crate::outbox::submission::Submission;
 use crate::roster::person::{check_batch, check_limit};
 use crate::{
-    Agent, AlertId, AlertsQuery, Answers, Decisions, Draft, Error, Grant, Lock, Login, Others,
-    PeopleQuery, Preferences, Result, Shown, Upsert,
+    Agent, AlertId, AlertsQuery, Answers, Decisions, Draft, Error, Grant, Lock, Login,
+    NewPreferences, Others, PeopleQuery, Result, Shown, Upsert,
 };
 
 /// The worker answers between any two pieces of work, so one that takes longer is stuck.
@@ -429,11 +429,8 @@ async fn preferences(agent: Agent) -> impl IntoResponse {
     agent.preferences().await.map(Json)
 }
 
-async fn set_preferences(agent: Agent, Json(wanted): Json<Preferences>) -> impl IntoResponse {
-    agent
-        .set_preferences(wanted.clone())
-        .await
-        .map(|()| Json(wanted))
+async fn set_preferences(agent: Agent, Json(wanted): Json<NewPreferences>) -> impl IntoResponse {
+    agent.set_preferences(wanted).await.map(Json)
 }
 
 async fn erase(agent: Agent, Json(wanted): Json<Erasure>) -> impl IntoResponse {

@@ -7,6 +7,7 @@ use lantern_phone::Client;
 use lantern_protocol::{Bucket, PageNumber};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 
 use super::world::{LIMIT, World, healthy, wait};
 use crate::support::{assert_fails, kill, printed};
@@ -108,5 +109,48 @@ fn an_exit_code_says_what_became_of_the_alert_though_nothing_can_be_printed() {
     world.run("org restore --dir spare old.backup", &[]);
     let (agent, _) = world.start("spare", &[]);
     assert_eq!(code("--dir spare --all Refused"), Some(3));
+    kill(agent);
+}
+
+#[test]
+fn a_command_whose_output_is_closed_does_its_work_and_fails_only_if_that_does() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    healthy(&client);
+    let exit_code = |line: &str| {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = world.command(&format!("org --dir first {line}"), &[]);
+        command.stdout(closed).output().unwrap().status.code()
+    };
+    assert_eq!(exit_code("add ana"), Some(0));
+    assert_eq!(exit_code("people"), Some(0));
+    // What these make is lost unless it is read.
+    assert_eq!(exit_code("invite ana"), Some(1));
+    assert_eq!(exit_code("tokens add-roster list"), Some(1));
+
+    let invitation = world.run("org invite --dir first ana", &[]);
+    let (phone, reply) = world.join("ana", invitation.trim());
+    // Codes go to the agent 2,000 at a time.
+    let codes = "lantern:reply:aaaaaaaa\n\n".repeat(2_000) + &reply;
+    std::fs::write(world.path("codes"), codes).unwrap();
+    assert_eq!(exit_code("accept --file codes"), Some(1));
+    assert_eq!(world.run("org people --dir first --not-enrolled", &[]), "");
+    kill(phone);
+    kill(agent);
+}
+
+#[test]
+fn a_setting_that_a_request_leaves_out_stays() {
+    let world = World::new();
+    let (agent, client) = world.start("first", &[]);
+    let put = |change: Value| client.put::<Value>("settings", &change).unwrap();
+    let folder = world.path("backups");
+    std::fs::create_dir(&folder).unwrap();
+    put(json!({"backup_folder": folder}));
+    let both = json!({"backup_folder": folder, "erase_after_days": 30});
+    assert_eq!(put(json!({"erase_after_days": 30})), both);
+    assert_eq!(client.get::<Value>("settings", &()).unwrap(), both);
+    let one = json!({"backup_folder": null, "erase_after_days": 30});
+    assert_eq!(put(json!({"backup_folder": null})), one);
     kill(agent);
 }
