@@ -87,6 +87,7 @@ fn write(
     let charged =
         (submission.script.as_ref()).map(|it| scripts::charged(books, it, &submission.draft));
     let charged = charged.transpose()?;
+    let unknown_ids = books.checker().unknown_ids(&submission);
     let checked = check(dispatch, books, submission)?;
     let (mut alert, original) = (checked.alert, checked.original);
 
@@ -144,6 +145,7 @@ fn write(
     }
     (checked.merges).save((&books.store, &books.roster), (number, &alert))?;
     books.store.put(number, &alert)?;
+    (unknown_ids.iter()).try_for_each(|it| books.store.put(number, it))?;
     (charged.iter()).try_for_each(|(number, token)| books.store.put(*number, token))?;
     (alert.ids()).try_for_each(|id| books.store.index_alert(id.0, number))?;
     books.orphans.store_adoption(&books.store, number, &alert)?;

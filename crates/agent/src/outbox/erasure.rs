@@ -4,6 +4,7 @@ use lantern_notification::AlertId;
 use serde::{Deserialize, Serialize};
 
 use super::alert::State;
+use super::misses::UnknownIds;
 use super::stored::{Fingerprint, Stored};
 use super::table::Outbox;
 use super::{series, snapshot};
@@ -32,6 +33,7 @@ impl Outbox {
             keep_key(store, number, &alert)?;
             snapshot::erase(store, number, &alert)?;
             series::keep_trace(store, number, &alert)?;
+            store.delete::<UnknownIds>(number..=number)?;
             store.delete::<Stored>(number..=number)?;
         }
         Ok(())

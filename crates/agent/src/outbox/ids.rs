@@ -8,6 +8,7 @@ use super::alert::{Draft, State};
 use super::audience::Audience;
 use super::checker::Checker;
 use super::erasure::UsedKey;
+use super::misses::UnknownIds;
 use super::revision::{Revision, last_byte};
 use super::series::{Series, Trace};
 use super::stored::{Fingerprint, Stored};
@@ -65,7 +66,16 @@ impl Checker<'_> {
         };
         let to = &repeat.draft.to;
         let mut all = self.unreached(to, &earlier.left_out, recipients)?;
+        let Some(place) = all.iter().position(|it| it.reason == Miss::UnknownPerson) else {
+            return Ok(all);
+        };
         // The ids of recipients who have since been removed, or given others, lead to nobody now.
+        let number = self.outbox.find(self.store, earlier.id)?.0;
+        if let Some(unknown) = self.store.sound::<UnknownIds>(number)? {
+            all.splice(place..=place, unknown.still(self, to));
+            return Ok(all);
+        }
+        // With no row, all were known, or else release 0.8.0 accepted it.
         let by_name = match &earlier.to {
             Audience::People(_) => recipients.clone(),
             to => self.roster.kept_numbers(to.people()) & recipients,

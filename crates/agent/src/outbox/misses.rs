@@ -2,15 +2,54 @@
 
 use indexmap::IndexSet;
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 
 use super::audience::{Audience, Filter};
 use super::checker::Checker;
 use super::left_out::LeftOut;
+use super::submission::Submission;
 use super::unreached::{Miss, Unreached};
 use crate::error::Result;
 use crate::roster::GONE;
+use crate::store::row;
+
+/// Under an alert's number, the places in its draft's list of the ids that nobody had. A repeat cannot tell
+/// those from the ids of people who have been removed since.
+#[derive(Serialize, Deserialize)]
+pub struct UnknownIds(RoaringBitmap);
+
+row!(UnknownIds, UnknownIds);
+
+impl UnknownIds {
+    /// What a repeat is told of those that nobody has even now.
+    pub(super) fn still(&self, checker: &Checker, to: &Audience) -> Option<Unreached> {
+        let ids = self.0.iter().filter_map(|it| to.people().get(it as usize));
+        checker.unknown_people(ids)
+    }
+}
 
 impl Checker<'_> {
+    /// `None` if the draft cannot be repeated, or if its alert needs no such row.
+    pub fn unknown_ids(&self, it: &Submission) -> Option<UnknownIds> {
+        let is_edit = it.edits.is_some();
+        let people = (0..).zip(it.draft.to.people());
+        let unknown = people.filter(|it| self.roster.number_in_any_version(it.1).is_err());
+        let places = (is_edit || it.draft.key.is_some()).then(|| unknown.map(|it| it.0).collect());
+        // An edit replaces the row of the draft before it.
+        (places.map(UnknownIds)).filter(|it| is_edit || !it.0.is_empty())
+    }
+
+    fn unknown_people<'a>(&self, ids: impl Iterator<Item = &'a String>) -> Option<Unreached> {
+        let mut seen = IndexSet::new();
+        let unknown = ids.filter(|it| self.roster.number_in_any_version(it).is_err());
+        let unknown = Vec::from_iter(unknown.filter(|it| *it == GONE || seen.insert(*it)));
+        Unreached::of(
+            Miss::UnknownPerson,
+            None,
+            unknown.iter().map(|it| it.as_str()),
+        )
+    }
+
     /// What `to` names that leads to none of `recipients`. Someone whom it also leaves out is not missed.
     pub fn unreached(
         &self,
@@ -47,21 +86,15 @@ impl Checker<'_> {
             }
         }
 
-        let (mut unknown, mut missed, mut seen) =
-            (Vec::new(), RoaringBitmap::new(), IndexSet::new());
+        let (mut unknown, mut missed) = (Vec::new(), RoaringBitmap::new());
         for id in to.people() {
             match roster.number_in_any_version(id) {
                 Ok(number) if recipients.contains(number) => {}
                 Ok(number) => drop(missed.insert(number)),
-                Err(_) if id == GONE || seen.insert(id) => unknown.push(id.as_str()),
-                Err(_) => {}
+                Err(_) => unknown.push(id),
             }
         }
-        all.extend(Unreached::of(
-            Miss::UnknownPerson,
-            None,
-            unknown.into_iter(),
-        ));
+        all.extend(self.unknown_people(unknown.into_iter()));
         if !missed.is_empty() {
             if let Some(mix) = to.mix() {
                 missed &= self.mixed(mix, left_out)?;

@@ -284,7 +284,6 @@ fn an_edit_of_an_alert_whose_only_recipient_was_removed_is_told_that_it_is_for_n
 }
 
 #[test]
-#[should_panic(expected = "open bug: repeat-calls-removed-unknown")]
 fn a_repeat_tells_an_id_that_was_never_known_from_a_recipient_who_has_been_removed() {
     let to = json!({"people": ["0", "1", "nobody"]});
     let (mut bench, draft) = (bench(), keyed("k", draft(to, "Hearing")));
@@ -294,5 +293,5 @@ fn a_repeat_tells_an_id_that_was_never_known_from_a_recipient_who_has_been_remov
     assert_eq!(bench.texts("0"), ["Hearing"]);
     bench.worker().remove(vec!["0".into()]).unwrap();
     let again = names(&bench.send(draft).unwrap().unreached);
-    assert_eq!(again, first, "open bug: repeat-calls-removed-unknown");
+    assert_eq!(again, first);
 }
