@@ -1,11 +1,13 @@
-# After a restore, a copy that goes again to only some hides the others who have it (open)
+# After a restore, a copy that went again to only some hid the others who had it
 
 **Found by** the one simulated world, in seed 1650.
 
-**How it shows.** A follower's agent passes a warning on, and is then restored from an earlier backup. It passes the warning on again, and she cancels that on its way. The desk's next correction reaches only those whom the second copy reached. The others keep the old text, which they had from the lost computer.
+**How it showed.** A follower's agent passes a warning on, and is then restored from an earlier backup. It passes the warning on again, and she cancels that on its way. The desk's next correction reached only those whom the second copy reached. The others kept the old text, which they had from the lost computer.
 
-**Cause.** `pass_on` sends to the rule's group only while the outbox knows of no holder. The thread remembers that a version is in doubt, but that decides only whether a correction goes, and not to whom.
+**Cause.** `pass_on` sent to the rule's group only while the outbox knew of no holder. The thread remembered that a version was in doubt, but that decided only whether a correction went, and not to whom.
 
-**Why it is open.** Nothing has been tried. While a version is in doubt, a correction could go to the rule's group as well as to the known holders. It would then also reach people who have joined the group since.
+**Fix.** The thread also remembers that the restored outbox knew of no holder. While a text that is in doubt stands, the desk's corrections then go to the rule's group as well as to the known holders.
 
-**Test.** `a_correction_reaches_those_who_had_a_copy_only_before_a_restore`, an expected failure.
+**Cost.** Such a correction also reaches people who have joined the group since, as a plain alert.
+
+**Test.** `a_correction_reaches_those_who_had_a_copy_only_before_a_restore`.

@@ -1,9 +1,11 @@
-# Open: a renamed language changes which text other organizers' members get
+# A renamed language changed which text other organizers' members got
 
 **Found** by a model that tested desks. While a marked alert was scheduled, a roster token renamed the value Portuguese to English. Followers' English readers got the Portuguese text in place of the main one.
 
-**Cause.** Followers get a language under its old name and its new one, so that a desk can respell it.
+**Cause.** An alert had one list of names for each language, which served her own roster and her followers. A renaming added to it.
 
-**The untried cure** is to use the new name only on the desk's own roster. An alert would then have to keep both lists of names.
+**Fix.** Once the two differ, the alert also keeps the names that she gave, and followers get only those. Clients start an edit or a correction from the alert's texts, which have the added names too. Those stay with her roster as long as the text still has one of her own.
 
-**Test.** `a_renaming_gives_followers_readers_no_other_languages_text`, which is expected to fail.
+**Cost.** Mending a misspelled language in the roster no longer mends a scheduled alert for followers. She edits the alert instead.
+
+**Tests.** `a_renaming_gives_followers_readers_no_other_languages_text`. In the one world, a desk calls Spanish `en` for a moment whenever it has scheduled a marked alert.

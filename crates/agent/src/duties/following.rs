@@ -1,6 +1,6 @@
 //! Passing on the alerts of the desks that she follows, and her decisions about that.
 //!
-//! A copy's id and revision follow from the desk's. So the outbox shows after a crash what has gone, and
+//! A copy's id and rank follow from the desk's. So the outbox shows after a crash what has gone, and
 //! phones drop what a restored agent sends again, whichever versions it reads.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +12,7 @@ use super::{alerts, editing, intake};
 use crate::books::Books;
 use crate::dispatch::Dispatch;
 use crate::following::Follower;
+use crate::following::ledger::Read;
 use crate::following::rule::{MOST_DESKS, Rule, Unfollowed};
 use crate::following::texts;
 use crate::following::thread::{Facts, Thread};
@@ -99,7 +100,11 @@ pub fn settle(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Followe
             follower.ledger.handle_passed(number, id);
             continue;
         }
-        if awaits_receipts(dispatch, books, &series) {
+        // Its copy would outrank that of a later version which the lost store sent, and which lies unread.
+        let may_be_outdated = read != Read::All
+            && (thread.is_due() && !thread.is_approved)
+            && (thread.newest.corrects.is_some() && thread.newest.published_ms < reviewed_ms);
+        if may_be_outdated || awaits_receipts(dispatch, books, &series) {
             continue;
         }
         let facts = Facts {
@@ -177,7 +182,8 @@ fn stop_revoked(
     Ok(())
 }
 
-/// To all who may have any version, and to the rule's group if nobody may. Returns the id of her copy.
+/// To all who may have any version, and to the rule's group if nobody may, or if a lost store may have sent
+/// it to them. Returns the id of her copy.
 fn pass_on(
     dispatch: &mut Dispatch,
     books: &mut Books,
@@ -211,9 +217,17 @@ fn pass_on(
     };
     let mut earlier = facts.copies.clone();
     earlier.stand_until_ms = thread.stands_until_ms(facts.copies);
+    if facts.is_with_members && thread.may_be_with_group(facts.now_ms) {
+        let enrolled = books.roster.enrolled();
+        let group = rule.group.as_ref().map(|it| books.roster.group(it));
+        if let Ok(group) = group.unwrap_or(Ok(enrolled)) {
+            earlier.holders |= group & enrolled;
+        }
+    }
     let copy = Copying {
         id: books.checker().copy_id(heard.desk, heard.id),
         revision: heard.revision,
+        reviewed_ms: heard.corrects.map_or(0, |_| facts.reviewed_ms),
         earlier,
     };
     let mut outcomes = intake::accept(dispatch, books, vec![Submission::copy(draft, copy)]);

@@ -67,6 +67,8 @@ pub struct Thread {
     earlier: Vec<Outline>,
     /// Until when a version stands that may have gone before a restore. Zero if none may have.
     doubted_until_ms: u64,
+    /// The restored outbox knew of nobody who had one, so it may have gone to the rule's group.
+    went_unrecorded: bool,
     /// What the outbox knew when it last erased a version.
     pub erased: Option<Copies>,
     /// Its newest version has been judged under today's rule, with every earlier page read.
@@ -114,6 +116,7 @@ impl Thread {
             ceilings: BTreeMap::new(),
             earlier: Vec::new(),
             doubted_until_ms: 0,
+            went_unrecorded: false,
             erased: None,
             is_judged: false,
             seen_ms: None,
@@ -196,6 +199,7 @@ impl Thread {
         let doubted_ms = earlier.fold(self.doubted_until_ms, u64::max);
         let newest = self.newest.outline();
         self.doubted_until_ms = doubted_ms.max(doubt(newest));
+        self.went_unrecorded |= self.doubted_until_ms > 0 && !facts.is_with_members;
         if self.hold.is_none() && !self.is_approved {
             self.hold = match () {
                 () if facts.rule.approve => Some(Hold::Approval),
@@ -215,6 +219,11 @@ impl Thread {
     /// Until when members may be left with a text of it. A correction goes for so long, even if it has expired.
     pub fn stands_until_ms(&self, copies: &Copies) -> u64 {
         copies.stand_until_ms.max(self.doubted_until_ms)
+    }
+
+    /// Whether the rule's group may be left with a text of which the outbox has no record.
+    pub fn may_be_with_group(&self, now_ms: u64) -> bool {
+        self.went_unrecorded && now_ms < self.doubted_until_ms
     }
 
     pub fn is_open(&self) -> bool {

@@ -43,7 +43,7 @@ pub struct Draft {
     /// An edit or a correction otherwise merges the values that the alert was confirmed with.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub new_values: bool,
-    /// Asks the organizers who follow her to pass it on. A correction does anyway, if one of them may have a marked version.
+    /// Asks the organizers who follow her to pass it on. A correction does anyway, once a marked version is saved for one of them.
     pub pass_on: bool,
     /// It is another organizer's, which this agent passes on. No request can say so.
     #[serde(skip)]
@@ -138,7 +138,7 @@ pub struct AlertStatus {
     /// It is marked as one to pass on.
     #[serde(default)]
     pub pass_on: bool,
-    /// A follower may have a marked version of it, so any correction is marked too.
+    /// A follower may have a marked version of it, so any correction must be marked too.
     #[serde(default)]
     pub corrections_pass_on: bool,
     /// It is another organizer's, which this agent passes on.

@@ -8,6 +8,7 @@ use super::audience::Audience;
 use super::checker::Checker;
 use super::correction::check_seen;
 use super::merges::{Example, Merges};
+use super::passing::names_given;
 use super::revision::Revision;
 use super::series::Series;
 use super::stored::{Origin, Stored};
@@ -231,6 +232,7 @@ impl Checker<'_> {
             },
         };
         alert.keep_values(draft.texts.as_ref());
+        alert.pass_on_as(names_given(&series, draft.texts.as_ref()));
         alert.check_mark()?;
         if let Some(send_ms) = send_ms {
             (alert.send_ms, alert.waits.send) = (send_ms, draft.send_in_ms.and(Some(self.basis)));

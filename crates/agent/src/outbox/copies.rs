@@ -23,5 +23,7 @@ pub struct Copying {
     pub id: AlertId,
     /// The desk's.
     pub revision: u64,
+    /// For a correction, when she last reviewed a restore. Otherwise zero.
+    pub reviewed_ms: u64,
     pub earlier: Copies,
 }

@@ -62,6 +62,7 @@ impl Checker<'_> {
             alert.id = it.id;
         }
         alert.revision = Revision::given(it.revision);
+        alert.revision.raise_for_restore(it.reviewed_ms);
         alert.revision.exceed(it.earlier.revision);
         let until_ms = it.earlier.stand_until_ms;
         if let Some((credit, ms)) = alert

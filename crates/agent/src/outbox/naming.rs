@@ -55,6 +55,7 @@ impl Stored {
         new.to.drop_repeats();
         new.left_out.follow(renamings);
         new.keep_values(self.texts.as_ref());
+        new.pass_on_as(self.names_passed_on());
         let checked = (new.texts.iter().try_for_each(Texts::check_limits))
             .and_then(|()| check_text("the text", &new.text))
             .and_then(|()| new.check_mark());

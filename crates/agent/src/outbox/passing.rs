@@ -9,10 +9,10 @@ use lantern_notification::{MAX_TEXT_BYTES, Variant};
 use roaring::RoaringBitmap;
 
 use super::checker::Checker;
-use super::series::{Series, Travels};
+use super::series::{Held, Series, Travels};
 use super::stored::{Authorship, Stored};
 use super::submission::Submission;
-use super::texts::Texts;
+use super::texts::{Texts, names_in};
 use crate::error::{Error, Result};
 use crate::names::languages::names_languages;
 use crate::names::{group_key, value_key};
@@ -24,13 +24,19 @@ impl Checker<'_> {
         series: &Series,
         submission: &Submission,
     ) -> Result<Authorship> {
-        let (draft, is_bound) = (&submission.draft, self.is_with_followers(series));
-        let is_anothers = draft.passes_on.is_some() || self.travels(series).is_anothers;
+        let (draft, travels) = (&submission.draft, self.travels(series));
+        let is_bound = travels.with_followers != Held::No;
+        let is_anothers = draft.passes_on.is_some() || travels.is_anothers;
         Err(Error::Invalid(match (draft.pass_on, draft.passes_on) {
             (false, Some(credit)) => return Ok(Authorship::PassedOn(credit)),
             (true, credit) if credit.is_some() || (is_anothers && !is_bound) => "an alert that has been passed on is never passed on again, and nor is your correction of it; write a new alert for those who follow you",
             (false, None) if !is_bound => return Ok(Authorship::Own),
             (false, None) if submission.edits.is_some() => "followers may have passed an earlier version on, so its corrections are passed on too; keep the mark, or cancel this and write a new alert",
+            // To guess would leak a private note, or leave their members with the wrong text.
+            (false, None) if travels.with_followers == Held::Perhaps => {
+                let reason = "no receipt shows whether followers have that alert, which is marked to be passed on; mark this correction too, or cancel that alert and write a new one";
+                return Err(Error::Conflict(reason.into()));
+            }
             _ => {
                 return Ok(match is_by_language(series, submission) {
                     true => Authorship::Marked,
@@ -42,7 +48,7 @@ impl Checker<'_> {
 
     /// Whether a follower may hold a marked version, so that a correction must reach her members too.
     pub(super) fn is_with_followers(&self, series: &Series) -> bool {
-        self.travels(series).is_with_followers
+        self.travels(series).with_followers != Held::No
     }
 
     fn travels(&self, series: &Series) -> Travels {
@@ -71,6 +77,27 @@ fn is_by_language(series: &Series, submission: &Submission) -> bool {
     }
 }
 
+/// For each of the draft's other texts, the names under which followers get it.
+///
+/// An edit or a correction often starts from an earlier version's texts, with the names that renamings have
+/// added to hers. Those still stay with her own roster.
+pub(super) fn names_given(series: &Series, texts: Option<&Texts>) -> Vec<Vec<String>> {
+    let keys = |names: &[String]| BTreeSet::from_iter(names.iter().map(|it| value_key(it)));
+    let mut all = names_in(texts);
+    for earlier in series.versions.iter().flat_map(|it| &it.row) {
+        let Authorship::MarkedAs(given) = &earlier.authorship else {
+            continue;
+        };
+        for (given, own) in given.iter().zip(names_in(earlier.texts.as_ref())) {
+            let (given, own) = (keys(given), keys(&own));
+            for names in all.iter_mut().filter(|it| !keys(it).is_disjoint(&given)) {
+                names.retain(|it| given.contains(&value_key(it)) || !own.contains(&value_key(it)));
+            }
+        }
+    }
+    all
+}
+
 impl Stored {
     /// Who gets each of the texts that she wrote. Following agents count under the one for everyone else.
     pub fn readers_as_written(&self) -> Vec<RoaringBitmap> {
@@ -87,8 +114,15 @@ impl Stored {
         variants.flat_map(|it| it.values).collect()
     }
 
-    /// Languages keep the names that they were `given`, since other rosters still have those. Each gains its
-    /// new name, unless another text has that.
+    /// Followers get its languages under these names, whatever her own roster calls them.
+    pub(super) fn pass_on_as(&mut self, names: Vec<Vec<String>>) {
+        if self.carries_languages() && names != self.names_passed_on() {
+            self.authorship = Authorship::MarkedAs(names);
+        }
+    }
+
+    /// Languages keep the names that they were `given`, since other rosters still have those. For her own
+    /// roster each gains its new name, unless another text has that.
     pub(super) fn keep_values(&mut self, given: Option<&Texts>) {
         let given = given.filter(|_| self.carries_languages());
         let Some((texts, given)) = self.texts.as_mut().zip(given) else {

@@ -70,12 +70,18 @@ impl Revision {
         }
     }
 
-    /// A desk's, for a copy of its alert. There is room above it for her own corrections.
+    /// A desk's, for a copy of its alert. There is room above it for a restore and her own corrections.
     pub(super) fn given(number: u64) -> Self {
         Self {
             least: number.clamp(MARGIN, (1 << 48) - MARGIN / 4),
             unproved: None,
         }
+    }
+
+    /// For the copy of a desk's correction, in a store whose restore she reviewed at `ms`. Any correction of her
+    /// own that was lost has added less time to an earlier version's revision, and so stays below this.
+    pub(super) fn raise_for_restore(&mut self, ms: u64) {
+        self.least += ms.saturating_sub(EPOCH_MS).min(MARGIN / 8) / STEP * STEP;
     }
 
     /// What stands for the base, if `self` is a desk's that she passed on at `sent_ms`. Her own corrections

@@ -22,13 +22,22 @@ row!(Versions, Series);
 /// Where a series' words have been, under its number. The row has only what its erased versions showed.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Travels {
-    /// A follower may hold a marked version.
-    pub is_with_followers: bool,
+    pub with_followers: Held,
     /// A version is a copy of a desk's alert.
     pub is_anothers: bool,
 }
 
 row!(Travels, Travels);
+
+/// Whether a follower holds a marked version.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Held {
+    #[default]
+    No,
+    /// One is being sent, or was offered with no answer.
+    Perhaps,
+    Surely,
+}
 
 /// What later versions need to know of one. It has no text.
 #[derive(Clone, Serialize, Deserialize)]
@@ -65,12 +74,19 @@ pub struct Series {
 impl Travels {
     /// With this version too, which `holders` may have. It counts those who `follow` now.
     pub fn with(self, row: &Stored, holders: &RoaringBitmap, follow: &RoaringBitmap) -> Self {
-        let is_held = row.followers_text().is_some_and(|text| {
-            let mut followers = row.readers().0.get(text).into_iter().chain([follow]);
-            followers.any(|it| !it.is_disjoint(holders))
-        });
+        let has_follower = |people: &RoaringBitmap| {
+            row.followers_text().is_some_and(|text| {
+                let mut followers = row.readers().0.get(text).into_iter().chain([follow]);
+                followers.any(|it| !it.is_disjoint(people))
+            })
+        };
+        let held = match () {
+            () if !has_follower(holders) => Held::No,
+            () if has_follower(&row.saved()) => Held::Surely,
+            () => Held::Perhaps,
+        };
         Self {
-            is_with_followers: self.is_with_followers || is_held,
+            with_followers: self.with_followers.max(held),
             is_anothers: self.is_anothers || row.credit().is_some(),
         }
     }
@@ -247,8 +263,15 @@ impl Series {
 
     /// The corrections that a restored store could send as newer. Each is named only to those whom it was
     /// for, since others must not learn of it.
+    ///
+    /// Her own correction of a desk's alert also names her copies, which a restored store may send to anyone.
     fn outranked_by(&self, alert: &Stored) -> Threads<Vec<u16>> {
         let earlier = self.before(alert).iter().rev().filter_map(|it| {
+            let is_copy =
+                (it.row.as_ref()).map_or(self.erased.is_anothers, |it| it.credit().is_some());
+            if is_copy && alert.credit().is_none() {
+                return Some((it.trace.id, alert.recipients()));
+            }
             let erased = (it.number != self.number).then_some(it.trace.id);
             Some((
                 it.row.as_ref().map_or(erased, Stored::repeatable_id)?,

@@ -72,7 +72,7 @@ pub struct Place {
     pub next: Option<AlertId>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Authorship {
     #[default]
     Own,
@@ -83,6 +83,9 @@ pub enum Authorship {
     MarkedAlone,
     /// A desk's correction, with the desk's expiry. It still goes after that, while a text that it corrects stands.
     PassedOnLate(Credit, u64),
+    /// Marked, with the names that she gave each language. Its texts also have those from renamings, which
+    /// are for her own roster alone.
+    MarkedAs(Vec<Vec<String>>),
 }
 
 row!(Stored, Alerts);
@@ -327,7 +330,10 @@ impl Stored {
     }
 
     pub(super) fn carries_languages(&self) -> bool {
-        self.authorship == Authorship::Marked
+        matches!(
+            self.authorship,
+            Authorship::Marked | Authorship::MarkedAs(_)
+        )
     }
 
     /// The expiry that phones are told.
@@ -358,6 +364,14 @@ impl Stored {
         }
     }
 
+    /// For each of its other texts, the names under which followers get it.
+    pub(super) fn names_passed_on(&self) -> Vec<Vec<String>> {
+        match &self.authorship {
+            Authorship::MarkedAs(names) => names.clone(),
+            _ => texts::names_in(self.texts.as_ref()),
+        }
+    }
+
     /// What followers get besides its own text. A blank is no language.
     pub(super) fn languages(&self) -> Languages {
         let texts = self.texts.clone();
@@ -368,7 +382,9 @@ impl Stored {
         else {
             return Languages::default();
         };
+        let mut names = self.names_passed_on().into_iter();
         variants.retain_mut(|it| {
+            it.values = names.next().unwrap_or_default();
             it.values.retain(|it| !value_key(it).is_empty());
             !it.values.is_empty()
         });

@@ -110,3 +110,9 @@ pub fn all<'a>(texts: Option<&'a Texts>, own: &'a str) -> impl Iterator<Item = &
     let variants = texts.into_iter().flat_map(|it| &it.variants);
     variants.map(|it| it.text.as_str()).chain([own])
 }
+
+/// For each variant, the values that it is for.
+pub(super) fn names_in(texts: Option<&Texts>) -> Vec<Vec<String>> {
+    let variants = texts.into_iter().flat_map(|it| &it.variants);
+    variants.map(|it| it.values.clone()).collect()
+}

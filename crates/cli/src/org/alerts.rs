@@ -76,7 +76,7 @@ pub struct Send {
     /// Go ahead of your other alerts. An urgent alert's correction always does.
     #[arg(long)]
     urgent: bool,
-    /// Ask the organizers who follow you to pass it on to their members. A correction does anyway, if one of them may have a marked version.
+    /// Ask the organizers who follow you to pass it on to their members. A correction does anyway, once one of them has a marked version.
     #[arg(long)]
     pass_on: bool,
     /// Fill in {{name}}, {{id}} and {{FIELD}} for each person. This makes a large alert slower.

@@ -258,3 +258,29 @@ fn a_list_that_moves_a_rules_languages_to_another_field_is_asked_about() {
     (bench.import(list(&["Speaks=fr", ""]), json!([]))).unwrap();
     assert_eq!(bench.language_field().unwrap(), "Speaks");
 }
+
+#[test]
+fn a_token_that_may_not_mark_cannot_correct_a_marked_alert() {
+    let mut bench = bench(&["North"]);
+    let pass = bench.token_for("North");
+    for pass_on in [false, true] {
+        // As a revoked token of the same name could have written it under release 0.8.0.
+        let mut written = Submission::from(Draft {
+            pass_on,
+            kind: None,
+            ..to_group("North", "Gas")
+        });
+        written.sent_by = Some(pass.writer.clone());
+        let id = bench
+            .worker()
+            .accept(vec![written])
+            .remove(0)
+            .unwrap()
+            .alert;
+        bench.drain();
+        match bench.by_script(&pass, correction(id, "No gas")) {
+            Err(Error::NotGranted(what)) => assert!(pass_on && what.contains("mark"), "{what}"),
+            outcome => assert!(!pass_on && outcome.is_ok(), "{outcome:?}"),
+        }
+    }
+}

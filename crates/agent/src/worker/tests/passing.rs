@@ -102,7 +102,7 @@ fn a_desk_needs_no_column_of_languages_to_write_in_several() {
 }
 
 #[test]
-fn followers_get_a_language_by_its_old_name_too_when_the_desk_has_renamed_it() {
+fn followers_get_a_language_by_the_name_that_she_gave_when_the_desk_has_renamed_it() {
     let mut bench = desk();
     let scheduled = bench.sent(later(marked("Fire", "Incendio"), 3_600_000));
     let her = crate::Change::Put(Person {
@@ -120,7 +120,7 @@ fn followers_get_a_language_by_its_old_name_too_when_the_desk_has_renamed_it() {
         let Passing::Marked(languages) = &it.passing else {
             panic!("{} is not marked", it.text);
         };
-        assert_eq!(languages.variants[0].values, ["Spanish", "es"]);
+        assert_eq!(languages.variants[0].values, ["es"]);
     }
 }
 
@@ -375,8 +375,7 @@ fn no_renaming_changes_which_texts_leave_the_desk() {
 fn a_renaming_that_would_make_a_marked_alert_too_long_is_refused() {
     let mut bench = desk();
     let scheduled = bench.sent(later(marked("Fire", &"n".repeat(4_000)), 3_600_000));
-    let answer =
-        serde_json::json!([{"field": "language", "value": "es", "renamed_to": "e".repeat(200)}]);
+    let answer = serde_json::json!([{"field": "language", "renamed_to": "e".repeat(120)}]);
     assert!(matches!(
         rename(&mut bench, answer),
         Err(Error::Conflict(_))
@@ -386,17 +385,27 @@ fn a_renaming_that_would_make_a_marked_alert_too_long_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: queued-mark-is-inherited")]
-fn a_mark_that_was_only_queued_is_not_inherited() {
-    let mut bench = desk();
-    let warning = bench.sent(marked("Fire", "Incendio"));
-    _ = bench.send(correction(warning, "The porter told us"));
-    bench.drain();
-    let (text, passing) = last(&bench, "east");
-    assert!(
-        text == "Fire" || passing == Passing::Own,
-        "open bug: queued-mark-is-inherited"
-    );
+fn a_mark_that_no_receipt_bears_out_is_not_inherited() {
+    for way in ["queued", "offered", "crashed"] {
+        let mut bench = desk();
+        let warning = bench.sent(marked("Fire", "Incendio"));
+        if way != "queued" {
+            bench.offer(|_| true);
+            (way == "crashed").then(|| bench.restart());
+            bench.worker().cancel(warning).unwrap();
+        }
+        let refused = bench.send(correction(warning, "The porter told us"));
+        assert!(
+            matches!(&refused, Err(Error::Conflict(it)) if it.contains("mark this correction")),
+            "{way}: {refused:?}"
+        );
+        bench.sent(Draft {
+            corrects: Some(warning),
+            ..marked("Smoke", "Humo")
+        });
+        bench.drain();
+        assert_eq!(bench.texts("east"), ["Smoke"], "{way}");
+    }
 }
 
 #[test]
@@ -428,15 +437,27 @@ fn erasing_a_version_changes_nothing_about_the_next_ones_mark() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: renamed-language-misleads-followers")]
 fn a_renaming_gives_followers_readers_no_other_languages_text() {
-    let mut bench = desk();
-    let scheduled = bench.sent(later(marked("Fire", "Incendio"), 3_600_000));
-    let answer = serde_json::json!([{"field": "language", "value": "es", "renamed_to": "English"}]);
-    _ = rename(&mut bench, answer);
-    bench.drain_after(scheduled);
-    assert!(
-        carried(&bench)[0].values == ["es"],
-        "open bug: renamed-language-misleads-followers"
-    );
+    for way in ["as it is", "edited", "corrected", "written after"] {
+        let mut bench = desk();
+        let mut id = bench.sent(later(marked("Fire", "Incendio"), 3_600_000));
+        for (old, new) in [("es", "French"), ("French", "English")] {
+            let answer =
+                serde_json::json!([{"field": "language", "value": old, "renamed_to": new}]);
+            rename(&mut bench, answer).unwrap();
+        }
+        bench.restart();
+        // Both clients start from the texts that the status has.
+        let texts = bench.alert(id).texts;
+        let again = |draft| to_pass_on(Draft { texts, ..draft });
+        match way {
+            "edited" => id = edit(&mut bench, id, again(to_all("Fire!"))).unwrap().alert,
+            "corrected" => id = bench.sent(again(correction(id, "Fire!"))),
+            "written after" => id = bench.sent(later(marked("Fire", "Incendio"), 60_000)),
+            _ => {}
+        }
+        bench.drain_after(id);
+        assert_eq!(carried(&bench), spanish("Incendio"), "{way}");
+        assert_eq!(bench.texts("0"), ["Incendio"], "{way}");
+    }
 }

@@ -70,6 +70,8 @@ impl Life {
         self.ids[index] = accepted.alert;
         if !is_scheduled {
             self.ledger.start(index, &aim);
+        } else if is_marked {
+            self.misname_spanish(organizer);
         }
         Some(())
     }

@@ -189,16 +189,32 @@ impl Life {
         self.call(organizer, |it| async move { it.send(draft).await })
     }
 
-    /// A version may be refused only if nobody is sure to need it. The agent's word on a mark is taken only
-    /// where the ledger cannot tell whether a follower has a marked version.
+    /// A version may be refused only if nobody is sure to need it, or for want of a mark. The agent's word on a
+    /// mark is taken only where the ledger cannot tell whether a follower has a marked version.
     fn note_version(
         &mut self,
         mut version: Version,
         accepted: Result<Accepted, Error>,
         earlier: usize,
     ) -> Option<()> {
-        let refused = |error: &Error| assert!(!self.ledger.is_needed(earlier), "refused: {error}");
+        let is_in_doubt = !version.is_marked && self.ledger.may_doubt_mark(version.series);
+        let refused = |error: &Error| {
+            let asks_for_mark = is_in_doubt && error.to_string().contains("mark this correction");
+            assert!(
+                asks_for_mark || !self.ledger.is_needed(earlier),
+                "refused: {error}"
+            );
+        };
         let (accepted, index) = (accepted.inspect_err(refused).ok()?, self.ids.len());
+        if accepted.pass_on && !version.is_marked {
+            let marked = self.ledger.series(version.series);
+            let marked = marked.filter(|it| it.1.is_marked && !it.1.is_forgotten);
+            let marked = Vec::from_iter(marked.map(|it| it.0));
+            assert!(
+                marked.into_iter().any(|it| self.status(it).saved > 0),
+                "#{index} takes the mark of a version that is saved for nobody"
+            );
+        }
         version.is_marked |= match self.ledger.inherits_mark(version.series) {
             Fact::Impossible => false,
             Fact::Possible => accepted.pass_on,

@@ -57,6 +57,27 @@ impl Life {
         Some(())
     }
 
+    /// She gives Spanish the code of English by a slip, and puts that right. No text may change its readers.
+    pub(super) fn misname_spanish(&mut self, organizer: usize) {
+        let mut roster = self.ledger.roster(organizer).values();
+        if !roster.any(|it| has(it, Thing::Spanish)) {
+            return;
+        }
+        self.tell(
+            "slip",
+            format!("organizer {organizer} calls Spanish en for a moment"),
+        );
+        let mut names = self.ledger.names(organizer).clone();
+        for new in ["en".into(), names.of(Thing::Spanish)] {
+            let answer = renaming(&names, Thing::Spanish, &new);
+            self.call(organizer, |it| {
+                import_answering(it, Vec::new(), vec![answer])
+            })
+            .expect("the renaming is taken");
+            names.renamings.push((Thing::Spanish, new));
+        }
+    }
+
     /// Its name suggests languages, but members keep theirs.
     pub fn add_column(&mut self) -> Option<()> {
         let organizer = self.organizer()?;

@@ -65,6 +65,18 @@ impl Ledger {
         facts.max().unwrap_or(Fact::Impossible)
     }
 
+    /// Whether the desk may be unable to tell that, so that it refuses a correction with no mark.
+    pub fn may_doubt_mark(&self, series: usize) -> bool {
+        let is_saved = |version: &Version| {
+            let followers = self.followers.keys();
+            let mut claims = followers.filter_map(|it| self.claim_of_follower(*it, version));
+            claims.any(|it| it.is_sure() && it.saved_ms.is_some())
+        };
+        let mut versions = self.series(series).map(|it| it.1);
+        self.inherits_mark(series) != Fact::Impossible
+            && !versions.any(|it| it.is_marked && !it.is_restored && is_saved(it))
+    }
+
     /// Her agent shows her this text of the desk's.
     pub fn judge_incoming(&self, follower: usize, text: &str) -> Result<usize, String> {
         let is_hers = |it: &usize| {
@@ -104,6 +116,10 @@ impl Ledger {
         }
         let source = &self.versions[original];
         let with_members = self.is_with_members(follower, source.series);
+        let reviewed_ms = self.followers[&follower].decided.reviewed_ms;
+        // The lost computer may have sent a version to her rule's group.
+        let may_be_with_group = (self.may_have_come(follower, source.series))
+            .any(|it| reviewed_ms >= Some(it.1.written_ms));
         let (due_until_ms, may_go_until_ms) = self.term_of_copy(follower, original);
         let index = (self.sent_by(follower, original)).unwrap_or(self.versions.len());
         if index == self.versions.len() {
@@ -124,8 +140,8 @@ impl Ledger {
         self.correct(index, now_ms);
         let aim = self.followers[&follower].aim.clone();
         match with_members {
-            Fact::Sure => {}
-            Fact::Possible => self.allow(index, &aim),
+            Fact::Sure if !may_be_with_group => {}
+            Fact::Sure | Fact::Possible => self.allow(index, &aim),
             Fact::Impossible => self.start(index, &aim),
         }
         self.expire(now_ms);

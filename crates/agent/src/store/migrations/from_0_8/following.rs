@@ -1,4 +1,4 @@
-//! Passing alerts on. Each alert from a desk gains six facts by which it is judged, and a marked alert of
+//! Passing alerts on. Each alert from a desk gains seven facts by which it is judged, and a marked alert of
 //! her own stops carrying texts that are not languages.
 
 use rusqlite::Transaction;
@@ -16,9 +16,9 @@ const MARKED: u8 = 1;
 const MARKED_ALONE: u8 = 3;
 
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
-    // None of the six was known, and in postcard each is then a zero.
+    // None of the seven was known, and in postcard each is then a zero.
     rewrite(db, vault, FOLLOWING_ALERTS, |_, old| {
-        Some([old, &[0; 6]].concat())
+        Some([old, &[0; 7]].concat())
     })?;
     rewrite(db, vault, ALERTS, |_, old| marked_alone(old))
 }

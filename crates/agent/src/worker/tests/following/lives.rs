@@ -106,10 +106,13 @@ impl Life {
             let mut standing = self.bench.unmarked(id);
             standing.sort();
             assert_eq!(standing, Vec::from_iter((0..ALERTS).filter_map(last_word)));
-            // A phone drops what has an id that it knows, so a version is shown once if it has one id.
+            // A phone drops what has an id, a wording and a last byte of its revision that it knows. Only a
+            // restore raises the rest of a correction's revision.
             let mut ids = BTreeMap::new();
             for it in &self.bench.phones[id].inbox {
-                let named = (it.id, it.revision);
+                let is_raised = self.was_restored && it.id.tag() != 0;
+                let revision = it.revision.map(|it| if is_raised { it & 0xff } else { it });
+                let named = (it.id, it.kind, it.urgent, revision);
                 assert_eq!(*ids.entry(&it.text).or_insert(named), named, "{}", it.text);
                 assert!(it.text.starts_with(language) && it.expires_ms.is_none());
             }

@@ -350,7 +350,6 @@ fn a_correction_of_another_kind_follows_an_alert_that_went_after_the_backup() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: lost-correction-outranks-desk")]
 fn a_desks_correction_takes_the_place_of_hers_that_a_restore_has_lost() {
     let mut bench = bench(1, Rule::default());
     bench.reads(0, 0);
@@ -368,15 +367,10 @@ fn a_desks_correction_takes_the_place_of_hers_that_a_restore_has_lost() {
     bench.catch_up();
     bench.drain();
     assert!(bench.texts("0").contains(&"en 0.1"));
-    assert_eq!(
-        bench.unmarked("0"),
-        ["en 0.1"],
-        "open bug: lost-correction-outranks-desk"
-    );
+    assert_eq!(bench.unmarked("0"), ["en 0.1"]);
 }
 
 #[test]
-#[should_panic(expected = "open bug: remade-copy-ends-doubt")]
 fn a_correction_reaches_those_who_had_a_copy_only_before_a_restore() {
     let mut bench = bench(1, for_north());
     for id in ["one", "other"] {
@@ -400,9 +394,99 @@ fn a_correction_reaches_those_who_had_a_copy_only_before_a_restore() {
     bench.reads(0, 1);
     bench.drain();
     assert_eq!(bench.unmarked("one"), ["en 0.1"]);
-    assert_eq!(
-        bench.unmarked("other"),
-        ["en 0.1"],
-        "open bug: remade-copy-ends-doubt"
+    assert_eq!(bench.unmarked("other"), ["en 0.1"]);
+}
+
+fn restore_and_read(bench: &mut Bench, backup: &[u8], versions: &[u16]) {
+    restore(bench, backup, None);
+    versions.iter().for_each(|it| bench.reads(0, *it));
+    bench.worker().confirm(Decisions::default()).unwrap();
+    bench.catch_up();
+    bench.drain();
+}
+
+#[test]
+fn her_lost_correction_of_the_desks_newest_text_stands_when_that_is_copied_again() {
+    for has_copy_gone in [true, false] {
+        let mut bench = bench(1, Rule::default());
+        bench.reads(0, 0);
+        bench.drain();
+        let backup = bench.backup().unwrap();
+        bench.reads(0, 1);
+        has_copy_gone.then(|| bench.drain());
+        widen(&mut bench, 0);
+        bench.drain();
+        assert_eq!(bench.texts("0").contains(&"en 0.1"), has_copy_gone);
+
+        restore_and_read(&mut bench, &backup, &[1]);
+        assert!(bench.texts("0").contains(&"en 0.1"));
+        assert_eq!(bench.unmarked("0"), ["hers"]);
+        sleep(&mut bench, MINUTE_MS);
+        restore_and_read(&mut bench, &backup, &[2, 1]);
+        assert_eq!(bench.unmarked("0"), ["en 0.2"]);
+    }
+}
+
+#[test]
+fn a_restored_agent_passes_on_no_earlier_correction_while_a_later_may_lie_unread() {
+    let mut bench = bench(1, Rule::default());
+    bench.reads(0, 0);
+    bench.drain();
+    let backup = bench.backup().unwrap();
+    bench.reads(0, 2);
+    bench.drain();
+
+    let fresh = Heard {
+        published_ms: now_ms() - 20_000,
+        ..bench.written(0, 1)
+    };
+    restore(&mut bench, &backup, None);
+    bench.worker().follower.is_current = Some(false);
+    bench.worker().confirm(Decisions::default()).unwrap();
+    bench.round(|_| true);
+    bench.read(fresh);
+    bench.drain();
+    bench.reads(0, 2);
+    bench.catch_up();
+    bench.drain();
+    assert_eq!(bench.unmarked("0"), ["en 0.2"]);
+}
+
+#[test]
+#[should_panic(expected = "open bug: restore-forgets-her-drop")]
+fn a_correction_of_what_she_cancelled_after_the_backup_does_not_go() {
+    let mut bench = bench(1, Rule::default());
+    let backup = bench.backup().unwrap();
+    bench.reads(0, 0);
+    let copy = bench.copies()[0].alert;
+    bench.worker().cancel(copy).unwrap();
+    bench.drain();
+    assert!(bench.texts("0").is_empty());
+
+    restore_and_read(&mut bench, &backup, &[1, 0]);
+    assert!(
+        bench.texts("0").is_empty(),
+        "open bug: restore-forgets-her-drop"
     );
+}
+
+#[test]
+#[should_panic(expected = "open bug: short-pause-offers-revoked-copy")]
+fn an_agent_that_was_paused_offers_no_copy_until_it_knows_whether_the_desk_is_revoked() {
+    let columns_offered_after = |pause_ms| {
+        let mut bench = bench(1, Rule::default());
+        bench.reads(0, 0);
+        let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
+        let it = bench.worker();
+        // A pause stops none of the machine's clocks.
+        it.books.clock.advance(pause_ms);
+        following::step(&mut it.dispatch, &mut it.books, &mut it.follower);
+        let handoff = &it.dispatch.handoff;
+        let take = |it| handoff.take((it, round), whole_turn(), settings.column_bytes);
+        let plans = settings.all_shards().filter_map(take);
+        plans.map(|it| it.channels.iter().flatten().count()).sum()
+    };
+    let [at_once, long, short]: [usize; 3] = [0, 70_000, 40_000].map(columns_offered_after);
+    assert_eq!((at_once, long), (1, 0));
+    assert_eq!(short, 0, "open bug: short-pause-offers-revoked-copy");
 }
