@@ -65,7 +65,9 @@ The ledger sees no pages, so it cannot always tell whether a member holds a copy
 
 A story is drawn from the seed alone, but which acts can happen depends on timing. So a change to the product can move these seeds off their faults.
 
-**On the mended agent,** seeds 0 to 399 found [one fault](bugs/later-copy-leaves-series.md). Of the new seeds 1,000 to 1,999, 993 passed. They had 10,264 sends, 6,627 corrections, 3,908 copies, 2,257 renamings, 521 restores and 48,415 deliveries that were owed. Four of the others show two open bugs of a restored follower: [1073, 1711 and 1805](bugs/lost-correction-outranks-desk.md), and [1650](bugs/remade-copy-ends-doubt.md).
+**On the mended agent,** seeds 0 to 399 found [one fault](bugs/later-copy-leaves-series.md). Of the new seeds 1,000 to 1,999, 993 passed. They had 10,264 sends, 6,627 corrections, 3,908 copies, 2,257 renamings, 521 restores and 48,415 deliveries that were owed. Four of the others showed two bugs of a restored follower, which have since been fixed: [1073, 1711 and 1805](bugs/lost-correction-outranks-desk.md), and [1650](bugs/remade-copy-ends-doubt.md).
+
+The world has since gained a desk that misnames a language while a marked alert is scheduled, and a check that no correction takes the mark of a version which is saved for nobody. Those four seeds and the new seeds 2,000 to 2,119 then passed.
 
 The ledger was wrong in these, which now pass:
 
