@@ -1,14 +1,12 @@
 //! Answering questions from a prepared part.
 
-use std::ops::Range;
-
 use aligned_vec::AVec;
 
 use crate::error::Error;
 use crate::modular::zeros;
 use crate::prepare::prepare;
 use crate::processor::Processor;
-use crate::products::{BAND, EXACT_TERMS, Panel, Sums};
+use crate::products::{BAND, Panel, Sums};
 use crate::public::PublicHalves;
 use crate::question::Question;
 use crate::shape::Shape;
@@ -16,6 +14,8 @@ use crate::table::Part;
 
 /// The questions that take a panel of the matrix in turn, while it and their sums are in the cache.
 const BATCH: usize = 480;
+/// So few take each panel as it is made, and the matrix never leaves the cache. More do better with longer panels.
+const FEW: usize = 16;
 
 /// One part of a table, ready for any question of its bucket and layout. Threads can share it.
 pub struct Prepared {
@@ -44,7 +44,6 @@ impl Answers {
         }
     }
 
-    /// Each part's matrix is used as it is made, so it never leaves the cache.
     pub(crate) fn of<'a>(
         (public, processor): (&PublicHalves, Processor),
         parts: impl Iterator<Item = Part<'a>>,
@@ -52,11 +51,18 @@ impl Answers {
     ) -> Result<Self, Error> {
         check(&public.seed, questions)?;
         let mut answers = Self::new(questions.len());
+        let mut room = zeros(0);
         for part in parts {
-            let mut sums = Sums::new((public.shape, processor), part.bytes, questions);
-            let shared = prepare((public, processor), &part, &mut |it| sums.add(it));
-            answers.shared.extend(shared);
-            sums.finish(&mut answers.own);
+            if questions.len() <= FEW {
+                let mut sums = Sums::new((public.shape, processor), part.bytes, questions);
+                let shared = prepare((public, processor), &part, &mut |it| sums.add(it));
+                answers.shared.extend(shared);
+                sums.finish(&mut answers.own);
+                continue;
+            }
+            let prepared = Prepared::within(room, (public, processor), &part);
+            prepared.answer(questions, &mut answers)?;
+            room = prepared.matrix;
         }
         Ok(answers)
     }
@@ -69,12 +75,26 @@ fn check(seed: &[u8; 32], questions: &[&Question]) -> Result<(), Error> {
 
 impl Prepared {
     pub(crate) fn of((public, processor): (&PublicHalves, Processor), part: &Part) -> Self {
+        Self::within(zeros(0), (public, processor), part)
+    }
+
+    /// It uses `matrix` if that has the right length. Every part of a layout writes the same rows of it.
+    fn within(
+        mut matrix: AVec<i32>,
+        (public, processor): (&PublicHalves, Processor),
+        part: &Part,
+    ) -> Self {
         let shape = public.shape;
         let bands = shape.bands(part.bytes);
-        let mut matrix = zeros(shape.blocks() * bands * shape.inputs() * BAND);
+        let count = shape.blocks() * bands * shape.inputs() * BAND;
+        if matrix.len() != count {
+            matrix = zeros(count);
+        }
         let mut keep = |it: Panel| {
-            let first = (it.block * bands + it.band) * shape.inputs() + it.first_input;
-            matrix.as_chunks_mut().0[first..][..it.factors.len()].copy_from_slice(it.factors);
+            for (band, rows) in (it.first_band..).zip(it.bands) {
+                let first = (it.block * bands + band) * shape.inputs() + it.first_input;
+                matrix.as_chunks_mut().0[first..][..rows.len()].copy_from_slice(rows);
+            }
         };
         Self {
             shared: prepare((public, processor), part, &mut keep),
@@ -93,26 +113,16 @@ impl Prepared {
         check(&self.seed, questions)?;
         answers.shared.extend(&self.shared);
         let (shape, bands) = (self.shape, self.shape.bands(self.part_bytes));
-        let runs = [0..shape.channels, shape.padded_channels()..shape.inputs()];
-        let cut = |run: Range<usize>| {
-            let firsts = run.clone().step_by(EXACT_TERMS);
-            firsts.map(move |first| first..run.end.min(first + EXACT_TERMS))
-        };
-        let panels = Vec::from_iter(runs.into_iter().flat_map(cut));
         for (questions, own) in questions.chunks(BATCH).zip(answers.own.chunks_mut(BATCH)) {
             let mut sums = Sums::new((shape, self.processor), self.part_bytes, questions);
             let blocks = self.matrix.as_chunks().0.chunks(bands * shape.inputs());
             for (block, rows) in blocks.enumerate() {
-                for inputs in &panels {
-                    for (band, rows) in rows.chunks(shape.inputs()).enumerate() {
-                        sums.add(Panel {
-                            block,
-                            band,
-                            first_input: inputs.start,
-                            factors: &rows[inputs.clone()],
-                        });
-                    }
-                }
+                sums.add(Panel {
+                    block,
+                    first_band: 0,
+                    first_input: 0,
+                    bands: &Vec::from_iter(rows.chunks(shape.inputs())),
+                });
             }
             sums.finish(own);
         }

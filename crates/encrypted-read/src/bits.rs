@@ -26,18 +26,26 @@ pub(crate) fn pack<const BITS: usize>(numbers: &[i32], out: &mut Vec<u8>) {
     last.copy_from_slice(&joined(rest)[..last.len()]);
 }
 
-/// Zeros fill up the last group.
-#[inline(always)]
-pub(crate) fn unpack<const BITS: usize>(bytes: &[u8]) -> std::vec::IntoIter<i32> {
-    let parted = |group: &[u8]| -> [i32; GROUP] {
-        let mut word = [0; 16];
-        word[..group.len()].copy_from_slice(group);
-        let word = u128::from_le_bytes(word);
-        std::array::from_fn(|it| (word >> (it * BITS)) as i32 & ((1 << BITS) - 1))
+/// Zeros follow the last, up to a multiple of 16 numbers. Inlined into vector code it would gather, which is slower.
+#[inline(never)]
+pub(crate) fn unpack<const BITS: usize>(bytes: &[u8]) -> Vec<i32> {
+    const COUNT: usize = 16;
+    let each = packed_bytes(COUNT, BITS);
+    let parted = |group: &[u8], out: &mut [i32; COUNT]| {
+        for (nth, out) in out.iter_mut().enumerate() {
+            let start = (nth * BITS / 8).min(each - 4);
+            let word = u32::from_le_bytes(*group[start..].first_chunk().expect("it has four"));
+            *out = (word >> (nth * BITS - 8 * start)) as i32 & ((1 << BITS) - 1);
+        }
     };
-    let groups = bytes.chunks_exact(packed_bytes(GROUP, BITS));
-    let (rest, mut numbers) = (groups.remainder(), Vec::with_capacity(groups.len() + 1));
-    numbers.extend(groups.map(parted));
-    numbers.extend((!rest.is_empty()).then(|| parted(rest)));
-    numbers.into_flattened().into_iter()
+    let mut numbers = vec![[0; COUNT]; bytes.len().div_ceil(each)];
+    let (groups, mut last) = (bytes.chunks_exact(each), [0; 4 * COUNT]);
+    if let (rest @ [_, ..], Some(out)) = (groups.remainder(), numbers.last_mut()) {
+        last[..rest.len()].copy_from_slice(rest);
+        parted(&last, out);
+    }
+    for (group, out) in groups.zip(&mut numbers) {
+        parted(group, out);
+    }
+    numbers.into_flattened()
 }

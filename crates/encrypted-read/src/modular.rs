@@ -45,8 +45,19 @@ pub(crate) fn rounded<const BITS: usize>(x: i32) -> i32 {
 }
 
 /// The whole number that is nearest to `x` × q / 2^`BITS`.
+#[inline(always)]
 pub(crate) fn widened<const BITS: usize>(x: i32) -> i32 {
-    ((i64::from(x) * i64::from(Q) + (1 << BITS >> 1)) >> BITS) as i32
+    const { assert!(BITS <= 18, "or the product overflows") };
+    let short = (x as u32).wrapping_mul((1 << Q_BITS) - Q as u32);
+    (x << (Q_BITS - BITS)).wrapping_sub((short.wrapping_add((1 << BITS >> 1) - 1) >> BITS) as i32)
+}
+
+/// Adding this leaves no bits for a fraction, and puts the whole number in the lowest ones.
+pub(crate) const ROUNDER: f64 = (3u64 << 51) as f64;
+
+#[inline(always)]
+pub(crate) fn nearest(x: f64) -> i32 {
+    (x + ROUNDER).to_bits() as i32
 }
 
 /// `x`⁻¹, for a power of two that divides q − 1.
@@ -167,6 +178,14 @@ mod tests {
         for x in 0..Q {
             let found = [rounded::<6>(x), rounded::<12>(x), rounded::<18>(x)];
             assert_eq!(found, [6, 12, 18].map(|bits| exact(x, bits)), "{x}");
+        }
+    }
+
+    #[test]
+    fn widening_is_exact_for_every_number() {
+        for x in 0..1 << 18 {
+            let exact = (i64::from(x) * i64::from(Q) + (1 << 17)) >> 18;
+            assert_eq!(i64::from(widened::<18>(x)), exact);
         }
     }
 

@@ -31,11 +31,10 @@ impl PublicHalves {
             &[federation, layout_id, numbers.as_flattened()],
         );
         let mut stream = Stream::new(&seed);
-        let mut uniform = std::iter::repeat_with(|| {
-            Vec::from_iter(unpack::<Q_BITS>(&stream.take(packed_bytes(N, Q_BITS))))
-        })
-        .flatten()
-        .filter(|&it| it < Q);
+        let mut uniform =
+            std::iter::repeat_with(|| unpack::<Q_BITS>(&stream.take(packed_bytes(N, Q_BITS))))
+                .flatten()
+                .filter(|&it| it < Q);
         let scale = inverse_of_power_of_two(N);
         let halves = (0..shape.groups() + shape.digits()).map(|_| {
             let mut polynomial = Vec::from_iter(uniform.by_ref().take(N));

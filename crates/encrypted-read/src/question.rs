@@ -28,7 +28,7 @@ impl Question {
         Error::unless_long("the question", bytes, public.shape.question_bytes())?;
         Ok(Self {
             seed: public.seed,
-            inputs: (Processor::default().0).dispatch(Decoding(public.shape, bytes)),
+            inputs: (Processor::default().arch).dispatch(Decoding(public.shape, bytes)),
         })
     }
 
@@ -81,7 +81,10 @@ impl WithSimd for Decoding<'_> {
             unpack::<SELECTOR_BITS>(selector_bytes),
         );
         for (step, row) in selector.chunks_exact_mut(width).enumerate() {
-            for (out, numbers) in row.iter_mut().zip(numbers.as_slice().chunks_exact(blocks)) {
+            for (out, numbers) in row
+                .iter_mut()
+                .zip(numbers[..shape.channels * blocks].chunks_exact(blocks))
+            {
                 *out = numbers[step];
             }
         }
@@ -90,7 +93,7 @@ impl WithSimd for Decoding<'_> {
         put(simd, &mut selector, blocks, (&mut inputs, shape), 0);
 
         for (digit, bytes) in key_bytes.chunks(packed_bytes(N, Q_BITS)).enumerate() {
-            let mut key = Vec::from_iter(unpack::<Q_BITS>(bytes));
+            let mut key = unpack::<Q_BITS>(bytes);
             key.iter_mut().for_each(|it| *it = canonical(*it));
             RING.to_values(&mut key);
             put(

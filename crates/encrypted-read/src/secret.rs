@@ -124,7 +124,7 @@ impl Secret {
 
     /// One part's values with their noise, modulo 2^`SHARED_BITS`.
     pub(crate) fn noisy_values(&self, part_bytes: usize, shared: &[u8], own: &[u8]) -> Numbers {
-        let mut shared = Vec::from_iter(unpack::<SHARED_BITS>(shared));
+        let mut shared = unpack::<SHARED_BITS>(shared);
         RING.to_values(&mut shared);
 
         // No coefficient of this product reaches q/2, so modulo q it is the product in whole numbers.

@@ -13,10 +13,10 @@ use pulp::{Simd, WithSimd};
 
 use crate::bits::pack;
 use crate::modular::{
-    Q, canonical, inverse_of_power_of_two, lifted, reduced, rounded, vectors, zeros,
+    Q, canonical, inverse_of_power_of_two, lifted, nearest, reduced, rounded, vectors, zeros,
 };
 use crate::processor::Processor;
-use crate::products::{BAND, Panel, nearest};
+use crate::products::{BAND, Panel};
 use crate::public::PublicHalves;
 use crate::ring::{N, RING};
 use crate::shape::{SHARED_BITS, Shape};
@@ -35,7 +35,7 @@ pub(crate) fn prepare(
     let (shape, residues) = (public.shape, public.shape.residues(part.bytes));
     let room = ROOM.take().filter(|it| it.shape == shape);
     let mut room = room.unwrap_or_else(|| Room::new(shape));
-    let shared = processor.0.dispatch(Work {
+    let shared = processor.arch.dispatch(Work {
         public,
         part,
         shape,
@@ -152,13 +152,18 @@ impl WithSimd for Work<'_> {
             for (block, square) in squares.each().enumerate() {
                 orbits.turns_to_points(simd, block, square);
                 RING.join(simd, square, fold, blocks + block);
-                for (band, residues) in square.chunks(BAND * fold).take(bands).enumerate() {
-                    transpose(residues, fold, rows);
+                // The room for rows holds as many bands as there are blocks.
+                let groups = square[..bands * BAND * fold].chunks(rows.len());
+                for (first_band, group) in (0..).step_by(blocks).zip(groups) {
+                    let rows = &mut rows[..group.len()];
+                    for (band, out) in group.chunks(BAND * fold).zip(rows.chunks_mut(BAND * fold)) {
+                        transpose(band, fold, out);
+                    }
                     (self.take)(Panel {
                         block,
-                        band,
+                        first_band,
                         first_input: self.shape.padded_channels() + digit * fold,
-                        factors: &rows.as_chunks().0[..fold],
+                        bands: &Vec::from_iter(rows.as_chunks().0.chunks(fold)),
                     });
                 }
             }
@@ -230,9 +235,9 @@ impl Work<'_> {
             for (block, (panel, masks)) in panels.enumerate() {
                 (self.take)(Panel {
                     block,
-                    band,
+                    first_band: band,
                     first_input: group * fold,
-                    factors: &panel.as_chunks().0[..channels],
+                    bands: &[&panel.as_chunks().0[..channels]],
                 });
                 RING.split(simd, panel, BAND, blocks + block);
                 let points = panel

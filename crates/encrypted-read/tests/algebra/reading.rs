@@ -39,6 +39,11 @@ fn every_processor_gives_each_slot_its_row(
         assert!(row.iter().eq(rows), "{case}: channel {channel}");
     }
     for (name, processor) in Processor::all() {
+        let mut prepared = Answers::new(slots);
+        for part in table().on(processor).prepare() {
+            part.answer(&questions, &mut prepared).unwrap();
+        }
+        assert!(prepared == answers, "{case}: {name}, prepared");
         assert!(
             table().on(processor).answer(&questions).unwrap() == answers,
             "{case}: {name}"
@@ -60,6 +65,14 @@ fn rows_are_read_at_the_edges_of_every_fold_and_width() {
     for row_bytes in [1, 129, 511, 512, 513, 1025] {
         every_processor_gives_each_slot_its_row(1, 545, row_bytes, 1, 2);
     }
+}
+
+#[test]
+fn rows_are_read_with_every_number_of_residues_in_the_last_band() {
+    for residues in 33..=64 {
+        every_processor_gives_each_slot_its_row(1, 385, 4 * residues, 1, 11);
+    }
+    every_processor_gives_each_slot_its_row(1, 769, 512, 3, 19);
 }
 
 #[test]
