@@ -2,6 +2,7 @@
 //!
 //! Only ciphertexts are compared, so any relay that has the question can predict the verdict.
 
+use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::ops::Range;
 
@@ -23,9 +24,12 @@ use crate::transport::Source;
 /// An audit has stalled once new pages have come so often while replicas withheld its own. Nothing counts while the
 /// phone gets no pages, and it is minutes since every replica is tried: reading again must not deepen an overload.
 const MAX_WAITS: u32 = 150;
-/// While replicas are full or her link is slow, only one page in so many counts. That takes five hours, so no
+/// While other replicas are full or her link is slow, only one page in so many counts. That takes five hours, so no
 /// overload convicts anybody, and no excuse lasts for ever.
 const EXCUSED_PAGES: u64 = 32;
+/// Whatever the excuse, she leaves a pair whose audit has waited for so many new pages. Its successor can
+/// then still bring them before the audit fails.
+const PATIENT_PAGES: u64 = 128;
 /// No more are chosen while so many wait, which takes two days' backlog. One that is withheld has then stalled.
 const MAX_PENDING: usize = 16;
 const RETRIES: Backoff = Backoff::new(3, 2000, 60_000);
@@ -37,14 +41,24 @@ pub(super) struct Auditor {
     retries: Backoff,
     /// A source has failed it since the phone woke.
     has_failed: bool,
-    /// What has kept its pages from her in this run.
-    hindrance: Hindrance,
+    /// Those that have failed it in this run, and whether each had an excuse the last time.
+    failures: HashMap<Source, bool>,
+    /// The phone's top when an audit last began, or she last left a pair.
+    waits_since: u64,
     /// The page after the phone's newest, when it last looked.
     top: u64,
 }
 
-/// The later one holds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Why she needs another pair.
+pub(super) enum Break {
+    /// An audit has failed, which puts these pages in doubt.
+    Convicted(Stretch),
+    /// One has stalled, and stays pending.
+    Stalled,
+}
+
+/// What keeps an audit's pages from her.
+#[derive(Clone, Copy, PartialEq)]
 enum Hindrance {
     None,
     Withheld,
@@ -114,7 +128,8 @@ impl Auditor {
             pages: Vec::new(),
             retries: RETRIES,
             has_failed: false,
-            hindrance: Hindrance::None,
+            failures: HashMap::new(),
+            waits_since: progress.top(),
             top: progress.top(),
         }
     }
@@ -129,13 +144,13 @@ impl Auditor {
         self.has_failed = false;
     }
 
-    /// `front` has her address already, so it is asked first. Returns what a failed audit has put in doubt.
+    /// `front` has her address already, so it is asked first.
     pub async fn go_on(
         &mut self,
         reading: &mut Reading,
         progress: &mut Progress,
         front: Option<RelayId>,
-    ) -> Option<Stretch> {
+    ) -> Option<Break> {
         let pages = &mut self.pages;
         if let Err((source, trouble)) = self
             .pull
@@ -143,18 +158,13 @@ impl Auditor {
             .await
         {
             self.has_failed = true;
-            self.hindrance = self.hindrance.max(match &trouble {
-                Trouble::Busy(_) => Hindrance::Excused,
-                Trouble::Unreachable(_) if self.pull.is_within_page() => Hindrance::Excused,
-                // One that has no room even to say so takes the connection and closes it.
-                Trouble::Unreachable(it) if it.kind() != ErrorKind::TimedOut => Hindrance::Excused,
-                _ => Hindrance::Withheld,
-            });
+            let is_slow = matches!(trouble, Trouble::Unreachable(_)) && self.pull.is_within_page();
+            (self.failures).insert(source, is_slow || may_be_full(&trouble));
             self.retries.note_try(reading);
             reading.blame(source, trouble);
         }
         let (before, top) = (std::mem::replace(&mut self.top, progress.top()), self.top);
-        let counts = match self.hindrance {
+        let counts = match self.hindrance(reading) {
             Hindrance::None => false,
             Hindrance::Withheld => before < top,
             Hindrance::Excused => before / EXCUSED_PAGES < top / EXCUSED_PAGES,
@@ -171,7 +181,7 @@ impl Auditor {
             } else if lacking.is_empty() && self.pull.is_idle() {
                 self.compare(reading, &audit.sample)
             } else if audit.waits > MAX_WAITS
-                || (self.hindrance == Hindrance::Withheld
+                || (self.hindrance(reading) == Hindrance::Withheld
                     && reading.audits.pending.len() > MAX_PENDING)
             {
                 if !audit.was_vouched {
@@ -179,15 +189,38 @@ impl Auditor {
                     continue;
                 }
                 false
+            } else if top >= self.waits_since + PATIENT_PAGES
+                && reading.audits.awaits_last_pair()
+                && reading.replicas().len() > audit.pair.len()
+            {
+                self.waits_since = top;
+                return Some(Break::Stalled);
             } else {
                 self.ask(reading, front, lacking);
                 return None;
             };
             if let Some(doubted) = self.end(reading, is_true) {
-                return Some(doubted);
+                return Some(Break::Convicted(doubted));
             }
         }
         None
+    }
+
+    /// The pair that is audited cannot excuse itself once the others have failed her too. Where it is
+    /// most of the replicas, the others may well be down while pages come.
+    fn hindrance(&self, reading: &Reading) -> Hindrance {
+        let Some(audit) = (reading.audits.pending.front()).filter(|_| !self.failures.is_empty())
+        else {
+            return Hindrance::None;
+        };
+        let is_other = |it: &Source| !audit.pair.map(Source::Relay).contains(it);
+        let only_others =
+            self.failures.keys().any(is_other) && reading.replicas().len() >= 2 * audit.pair.len();
+        let mut heard = (self.failures.iter()).filter(|it| is_other(it.0) || !only_others);
+        match heard.any(|it| *it.1) {
+            true => Hindrance::Excused,
+            false => Hindrance::Withheld,
+        }
     }
 
     fn ask(&mut self, reading: &mut Reading, front: Option<RelayId>, pages: Range<u64>) {
@@ -215,7 +248,8 @@ impl Auditor {
         }
         self.pages.clear();
         self.retries.reset();
-        self.hindrance = Hindrance::None;
+        self.failures.clear();
+        self.waits_since = self.top;
         let (now_ms, mut doubted) = (reading.federation_ms(), None);
         match (is_true, audit.was_vouched) {
             (true, _) => {}
@@ -232,6 +266,20 @@ impl Auditor {
         }
         reading.report_audits();
         doubted
+    }
+}
+
+/// Whether it may come of a relay that is full. One that has no room even to say so takes the
+/// connection and closes it. One that is silent or down says nothing for the pair.
+fn may_be_full(trouble: &Trouble) -> bool {
+    use ErrorKind::*;
+    match trouble {
+        Trouble::Busy(_) => true,
+        Trouble::Unreachable(it) => !matches!(
+            it.kind(),
+            TimedOut | ConnectionRefused | HostUnreachable | NetworkUnreachable | InvalidData
+        ),
+        _ => false,
     }
 }
 

@@ -16,6 +16,9 @@ const DROPPED_MS: u64 = 86_400_000;
 /// Far more than a day's lies among one shard's replicas, unless all of them lie.
 const MAX_DROPPED: usize = 32;
 
+/// What a pending audit counts for against its relays. That is more than others get for having no room for it.
+const AUDITED_STRIKES: usize = 3;
+
 /// A front and its partner.
 pub(crate) type Pair = [RelayId; 2];
 
@@ -25,6 +28,9 @@ pub(crate) struct Audits {
     /// Oldest first.
     pub pending: VecDeque<Audit>,
     dropped: Vec<Dropped>,
+    /// The one that vouched last, in order of their ids.
+    #[serde(skip)]
+    last_pair: Option<Pair>,
 }
 
 /// The first page that two relays have vouched for, among those of one day's keys.
@@ -69,6 +75,7 @@ impl Audits {
     /// Returns whether that is news.
     pub fn note_vouched(&mut self, pair: Pair, from: PageNumber, from_ms: u64) -> bool {
         let pair = sorted(pair);
+        self.last_pair = Some(pair);
         let is_same = |it: &Stretch| it.pair == pair && day(it.from_ms) == day(from_ms);
         let is_news = !(self.stretches.iter()).any(|it| is_same(it) && it.from <= from);
         if is_news {
@@ -126,7 +133,18 @@ impl Audits {
         theirs.min_by_key(|it| it.from)
     }
 
-    /// How often it has been dropped in the last day.
+    /// Whether the pair that vouched last has an audit pending.
+    pub fn awaits_last_pair(&self) -> bool {
+        self.audited().any(|it| Some(sorted(it)) == self.last_pair)
+    }
+
+    fn audited(&self) -> impl Iterator<Item = Pair> {
+        let vouched = self.pending.iter().filter(|it| it.was_vouched);
+        vouched.map(|it| it.pair)
+    }
+
+    /// How often it has been dropped in the last day, and some more while its word awaits an audit.
+    /// So two liars gain nothing by stalling one until the run ends.
     pub fn strikes(&self, relay: RelayId, now_ms: u64) -> usize {
         let is_against = |it: &&Dropped| match it.fault {
             Fault::Front => it.pair[0] == relay,
@@ -134,6 +152,7 @@ impl Audits {
         };
         let recent = self.dropped.iter().filter(|it| it.holds(now_ms));
         recent.filter(is_against).count()
+            + AUDITED_STRIKES * usize::from(self.audited().any(|it| it.contains(&relay)))
     }
 
     /// Whether the two have failed an audit together in the last day.

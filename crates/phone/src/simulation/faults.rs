@@ -81,7 +81,9 @@ pub enum Fault {
         channel: Option<u16>,
         stalls_audits: bool,
     },
-    /// The same, but each such answer comes straight after the true one.
+    /// The same, and it says that it has no room for whole pages.
+    SpoilsAndRefuses(Option<u16>),
+    /// As `Spoils`, but each such answer comes straight after the true one.
     SpoilsRepeats(Option<u16>),
     /// Sends changes that do not rebuild the signed directory, as they would with a newer setting.
     UnusableChanges,

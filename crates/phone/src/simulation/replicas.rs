@@ -274,7 +274,10 @@ impl Replicas {
                     .contains(&relay) => {}
             ["buckets", _, "pages", ..] if stalls => self.answer.push_back((now_ms, Part::Silence)),
             ["buckets", _, "pages", ..]
-                if self.fault(relay, now_ms) == Some(Fault::RefusesPages) =>
+                if matches!(
+                    self.fault(relay, now_ms),
+                    Some(Fault::RefusesPages | Fault::SpoilsAndRefuses(_))
+                ) =>
             {
                 return busy;
             }

@@ -20,7 +20,7 @@ use std::rc::Rc;
 
 use lantern_protocol::feed::SPAN_PAGES;
 
-use super::auditor::Auditor;
+use super::auditor::{Auditor, Break};
 use super::handed::Handed;
 use super::order::Order;
 use super::progress::Progress;
@@ -314,19 +314,22 @@ impl Scheduler {
         self.auditor.as_ref().is_some_and(|it| it.is_busy())
     }
 
-    /// `None` if one has failed, and the phone has gone back to the first page that its pair vouched for.
+    /// `None` if she leaves her pair. If its audit has failed, she goes back to the first page that it vouched for.
     async fn audit(&mut self) -> Option<()> {
         let Self {
             reading, progress, ..
         } = self;
         let auditor = (self.auditor).get_or_insert_with(|| Auditor::new(progress).into());
         let front = self.mixed.subscriber.front();
-        let doubted = auditor.go_on(reading, progress, front).await;
+        let outcome = auditor.go_on(reading, progress, front).await;
         self.auditor.take_if(|_| reading.audits.pending.is_empty());
-        let Some(doubted) = doubted else {
-            return Some(());
-        };
-        progress.go_back(Setback::To(Cursor::starting_at(doubted.from)));
+        match outcome {
+            None => return Some(()),
+            Some(Break::Stalled) => {}
+            Some(Break::Convicted(doubted)) => {
+                progress.go_back(Setback::To(Cursor::starting_at(doubted.from)))
+            }
+        }
         self.mixed = Mixed::new(reading, progress);
         None
     }

@@ -50,7 +50,12 @@ impl Collusion {
     }
 
     pub fn tell(&mut self, view: &View, questions: &Questions, reply: &mut Reply) {
-        let Some(Fault::Spoils { channel, .. } | Fault::SpoilsRepeats(channel)) = view.fault else {
+        let Some(
+            Fault::Spoils { channel, .. }
+            | Fault::SpoilsAndRefuses(channel)
+            | Fault::SpoilsRepeats(channel),
+        ) = view.fault
+        else {
             return;
         };
         match reply {

@@ -301,6 +301,83 @@ fn but_that_is_no_excuse_for_ever() {
     assert_eq!(trial.strikes(pair, &world), [1, 1]);
 }
 
+const STALLED_MS: u64 = BEGINS_MS + 20_000;
+
+/// Her first pair spoils her channel, and has no room for its audit. The other replicas have those faults.
+fn stalled(world: &World, seed: u64, others: [Fault; 4]) -> (Trial, [RelayId; 2]) {
+    let (mut trial, pair) = (Trial::new(world, seed), first_pair(world, seed));
+    let lie = Fault::SpoilsAndRefuses(world.channel(world.directories.latest(), ORGANIZER));
+    let honest = (0..6).map(RelayId).filter(|it| !pair.contains(it));
+    for (relay, fault) in pair
+        .map(|it| (it, lie))
+        .into_iter()
+        .chain(honest.zip(others))
+    {
+        trial.suffer(relay, fault, 0..u64::MAX);
+    }
+    trial.audit_ms = Some(STALLED_MS);
+    (trial, pair)
+}
+
+#[test]
+fn neither_its_own_excuse_nor_a_dead_replica_lets_a_pair_stall_an_audit_past_150_pages() {
+    read_encrypted();
+    let world = with_pages(1, 170);
+    let silent = Fault::Spoils {
+        channel: None,
+        stalls_audits: true,
+    };
+    for seed in seeds(2) {
+        let (mut trial, pair) = stalled(&world, seed, [silent, Fault::Dead, silent, silent]);
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_alerts_once(&world);
+        let audits = &trial.state.record.audits;
+        assert!(audits.have_colluded(pair, world.now_ms()));
+    }
+}
+
+#[test]
+fn while_the_others_are_full_she_leaves_that_pair_in_time_and_reads_again_once_they_have_room() {
+    read_encrypted();
+    for seed in seeds(2) {
+        let mut world = with_pages(1, 150);
+        let (mut trial, pair) = stalled(&world, seed, [Fault::RefusesPages; 4]);
+        trial.run_to_the_last_page(&world);
+        let (asks, audits) = (trial.asks(), &trial.state.record.audits);
+        assert!(
+            asks.len() == 2 && !asks[1].pair.iter().any(|it| pair.contains(it)),
+            "{asks:?}"
+        );
+        assert!(audits.pending.len() == 1 && !audits.have_colluded(pair, world.now_ms()));
+        let from_ms = world.now_ms() + 10_000;
+        world.publish(10);
+        trial.periods.retain(|it| pair.contains(&it.relay));
+        trial.run(&world, from_ms..world.now_ms(), 0);
+        trial.assert_has_all_alerts_once(&world);
+    }
+}
+
+#[test]
+fn a_pair_whose_audit_outlasts_a_run_is_not_that_of_the_next() {
+    read_encrypted();
+    let world = with_pages(1, 30);
+    let (mut trial, pair) = stalled(&world, 0, [Fault::RefusesPages; 4]);
+    trial.run(&world, BEGINS_MS..STALLED_MS + 10_000, 0);
+    assert_eq!(trial.state.record.audits.pending.len(), 1);
+    trial.audit_ms = None;
+    for run in 0..12 {
+        trial.state.end_run();
+        let from_ms = STALLED_MS + 10_000 + 6000 * run;
+        trial.run(&world, from_ms..from_ms + 5000, 0);
+    }
+    let asks = trial.asks();
+    let is_theirs = |it: &Asked| it.pair.iter().all(|it| pair.contains(it));
+    assert!(
+        asks.len() > 12 && !asks[1..].iter().any(is_theirs),
+        "{asks:?}"
+    );
+}
+
 #[test]
 fn a_days_keys_go_once_no_audit_could_need_them() {
     read_encrypted();
