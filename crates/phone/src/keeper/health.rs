@@ -89,7 +89,7 @@ impl State {
         page.map_or(self.directories.at_time(page_ms), |it| it.directory())
     }
 
-    /// The least and the most time from the page of `page_ms` to the next, for which a slower pace may have begun.
+    /// The least and the most time from the page of `page_ms` to the next, for which another pace may have begun.
     /// Under a budget it may come in any round, or only after the floor's gap.
     fn gap_after_ms(&self, page_ms: u64) -> (u64, u64) {
         let settings = &self.version_of_page_at(page_ms).settings;
@@ -100,6 +100,16 @@ impl State {
             return (soonest_ms, latest_ms);
         }
         let due = next.page_due(self.shard(), round).0 + next.settings.page_rounds();
+        let first_ms = (due.max(next.activation.0) - round.0) * round_ms;
+        if next.settings.page_rounds() < settings.page_rounds() && first_ms < soonest_ms {
+            // A version that relays may not have leaves the pages as they were.
+            let is_sure = self.record.handed.is_confirmed(next.version);
+            let floor_ms = (next.settings.budget).map_or(0, |_| next.settings.page_gap_ms());
+            return (
+                first_ms,
+                first_ms.max(if is_sure { floor_ms } else { latest_ms }),
+            );
+        }
         let soonest_ms = soonest_ms.max((due - round.0) * round_ms);
         let floor_ms = (next.settings.budget).map_or(soonest_ms, |_| next.settings.page_gap_ms());
         (soonest_ms, latest_ms.max(floor_ms))

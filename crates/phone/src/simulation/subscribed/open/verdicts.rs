@@ -23,14 +23,10 @@ fn seems_current_too_long(page_rounds: u16) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "open bug: faster-pace-delays-cut-off")]
 fn a_phone_says_in_time_that_it_is_cut_off_though_pages_have_just_become_faster() {
     READS_ENCRYPTED.set(true);
     assert!(!seems_current_too_long(4));
-    assert!(
-        !seems_current_too_long(2),
-        "open bug: faster-pace-delays-cut-off"
-    );
+    assert!(!seems_current_too_long(2) && !seems_current_too_long(1));
 }
 
 #[test]
