@@ -45,6 +45,9 @@ pub(crate) struct Consent {
     /// Her last run read from a cache and nothing else, and a cache answers no subscription.
     pub behind_cache: bool,
     pub spent: Spent,
+    /// How many her data is reckoned for. See [`Consent::following`].
+    #[serde(skip)]
+    organizers: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,20 @@ struct AtLight {
     /// The version that was in force as she answered. The pages from before it are only so many, and
     /// her answer is for their data too.
     answered_under: u32,
+}
+
+impl AtLight {
+    /// For one who chose whole reads before any light pace was announced. It covers no data.
+    const WHOLE_UNSEEN: Self = Self {
+        way: Way::Whole,
+        began: Round(0),
+        terms: ReadingTerms {
+            colluders: usize::MAX,
+            bytes_a_day: 0,
+        },
+        shard: Shard(0),
+        answered_under: 0,
+    };
 }
 
 /// What she had before her as she answered.
@@ -87,7 +104,13 @@ impl Consent {
         forgoes_light: true,
         behind_cache: false,
         spent: Spent::NOTHING,
+        organizers: 0,
     };
+
+    /// For a member of so many organizers, who was told at each join what data they take together.
+    pub fn following(self, organizers: usize) -> Self {
+        Self { organizers, ..self }
+    }
 
     /// The same, for one that trusts no relay at any pace.
     pub fn always_whole() -> Self {
@@ -220,7 +243,10 @@ impl Consent {
         };
         let began = pace_start(directories, shown.about);
         self.light = match offered {
-            None => self.light.map(|it| AtLight { way, ..it }),
+            None => match self.light.filter(|it| *it != AtLight::WHOLE_UNSEEN) {
+                Some(earlier) => Some(AtLight { way, ..earlier }),
+                None => (way == Way::Whole).then_some(AtLight::WHOLE_UNSEEN),
+            },
             Some(offered) => Some(AtLight {
                 way,
                 began: self.light.map_or(began, |it| it.began.max(began)),

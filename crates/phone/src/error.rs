@@ -61,6 +61,10 @@ pub enum Error {
         "this phone has not heard of that pace in its federation; if it has been announced, run the phone first"
     )]
     NoSuchPace,
+    #[error(
+        "the terms have become worse since you may have read them; read them, and answer again"
+    )]
+    TermsChanged,
     #[error("there is no alert {0} in the inbox")]
     NoSuchAlert(EntryId),
     #[error(

@@ -52,7 +52,7 @@ pub use halves::{Clocks, KeeperHalf, ReaderHalf, RowChanges};
 pub use keeper::{
     Alert, AlsoFrom, EncryptedTerms, EnrolmentState, EnrolmentStatus, EntryId, Event, Fork,
     InboxEntry, Joined, Left, LightTerms, Member, OrganizerState, OrganizerStatus, Pace,
-    PaceStatus, PassedOn, Preferences, QuietHours, Status, Who, Window,
+    PaceStatus, PassedOn, Preferences, QuietHours, Status, Who, Window, Wishes,
 };
 pub use lantern_notification::{AlertId, Kind, Languages, Variant};
 pub use lookup::{Lookup, Question};

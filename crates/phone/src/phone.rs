@@ -18,7 +18,7 @@ use crate::error::Error;
 use crate::handover::{ReportReceiver, ReportSender, Stamped, handover};
 use crate::keeper::{
     EnrolmentStatus, EntryId, Event, Fork, Household, InboxEntry, Joined, Left, Member,
-    Preferences, Record, State, Status, Who,
+    Preferences, Record, State, Status, Who, Wishes,
 };
 use crate::lookup::Lookup;
 use crate::net::{Control, Courier, EventLoop, LookedUp, Sockets, look_up, post};
@@ -45,6 +45,7 @@ const GO_BACK_STEP_MS: u64 = 2000;
 pub struct Phone {
     state: State,
     store: Option<Store>,
+    wishes: Wishes,
 }
 
 impl Phone {
@@ -54,14 +55,13 @@ impl Phone {
         let mut state = State::new(directories, member, Record::new(None, Moment::now()));
         state.record.handed.doubt(&state.directories);
         let store = Some(Store::create(folder, &state)?);
-        Ok(Self { state, store })
+        Ok(Self::new(state, store))
     }
 
     /// Any number of handles may be open, in any process, but only one can run.
     pub fn open(folder: &Path) -> Result<Self, Error> {
         let (store, state) = Store::open(folder)?;
-        let store = Some(store);
-        let mut phone = Self { state, store };
+        let mut phone = Self::new(state, Some(store));
         phone.tidy()?;
         Ok(phone)
     }
@@ -71,7 +71,16 @@ impl Phone {
         let record = Record::new(Some(Cursor::starting_at(first)), Moment::now());
         let mut state = State::new(directories, member, record);
         state.consent = Consent::ALWAYS;
-        Self { state, store: None }
+        Self::new(state, None)
+    }
+
+    fn new(state: State, store: Option<Store>) -> Self {
+        let wishes = Wishes::default();
+        Self {
+            state,
+            store,
+            wishes,
+        }
     }
 
     pub fn directories(&self) -> &Directories {
@@ -112,6 +121,11 @@ impl Phone {
         })
     }
 
+    /// They are stored with this handle's next join or leave, and not at all if that fails.
+    pub fn wish(&mut self, wishes: Wishes) {
+        self.wishes = wishes;
+    }
+
     /// Takes an invitation, and lifts that person's block on its organizer. The reply waits for [`Phone::post`] or a run. If there
     /// are [`Phone::candidates`], it fails with [`Error::WhoIsIt`]: ask, and call [`Phone::join_as`].
     pub fn join(&mut self, invitation: &Invitation) -> Result<Joined, Error> {
@@ -121,7 +135,7 @@ impl Phone {
     /// The same with the member's answer, which is ignored if the phone has no question.
     pub fn join_as(&mut self, invitation: &Invitation, who: Option<Who>) -> Result<Joined, Error> {
         let rng = &mut lantern_protocol::fresh::rng();
-        self.change(|state| state.join(invitation, who, Moment::now(), rng))
+        self.change_as_wished(|state| state.join(invitation, who, Moment::now(), rng))
     }
 
     /// Those of whom to ask "Is this Ana, or someone else?" before joining. Usually there are none.
@@ -145,7 +159,7 @@ impl Phone {
     /// Leaves for the person whom enrolment `only` is for, and erases her secrets. The codes wait for
     /// [`Phone::post`] or a run. With `None` it fails with [`Error::ForWhom`] if there are several people.
     pub fn leave(&mut self, organizer: OrganizerId, only: Option<u32>) -> Result<Vec<Left>, Error> {
-        self.change(|state| {
+        self.change_as_wished(|state| {
             Household::of(&state.member, organizer).check_named(only)?;
             state.leave(organizer, only)
         })
@@ -153,7 +167,7 @@ impl Phone {
 
     /// The same for all the people on the phone, who then share a code.
     pub fn leave_for_everyone(&mut self, organizer: OrganizerId) -> Result<Vec<Left>, Error> {
-        self.change(|state| state.leave(organizer, None))
+        self.change_as_wished(|state| state.leave(organizer, None))
     }
 
     /// Posts the codes that are due, through the phone's proxy, and blocks until relays have answered.
@@ -185,7 +199,7 @@ impl Phone {
     }
 
     pub fn is_by_hand(&self) -> bool {
-        self.state.postbag.is_by_hand()
+        (self.wishes.by_hand).unwrap_or(self.state.postbag.is_by_hand())
     }
 
     /// While this is set, the alerts that are read go silently to [`Phone::blocked_alerts`], but for corrections
@@ -218,15 +232,20 @@ impl Phone {
     }
 
     /// Gives the member's word for a way of reading, at a pace that is in force or announced. A run
-    /// follows it within a few seconds.
+    /// follows it within a few seconds. It fails once with [`Error::TermsChanged`] if she may have read better terms.
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
-        self.change(|state| state.answer(choice, Moment::now()))
+        self.change(|state| Ok(state.answer(choice, Moment::now())))?
     }
 
     /// Erases these entries and what they correct, or none unless each id names exactly one. Returns
     /// how many went.
     pub fn delete(&mut self, ids: &[impl Copy + Into<EntryId>]) -> Result<usize, Error> {
         self.change(|state| state.delete(ids))
+    }
+
+    /// The same for one person on a shared phone. An alert that also came under another name is then listed under that.
+    pub fn delete_for_one(&mut self, ids: &[EntryId]) -> Result<usize, Error> {
+        self.change(|state| state.delete_for_one(ids))
     }
 
     pub fn preferences(&self) -> &Preferences {
@@ -442,6 +461,14 @@ impl Phone {
         })
     }
 
+    fn change_as_wished<T>(
+        &mut self,
+        change: impl FnOnce(&mut State) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let wishes = std::mem::take(&mut self.wishes);
+        self.change(|state| Ok(state.as_wished(wishes, Moment::now(), change)))?
+    }
+
     fn update<T>(
         &mut self,
         running: bool,
@@ -456,8 +483,12 @@ impl Phone {
         change: impl FnOnce(&mut State) -> Result<T, Error>,
         on_stored: impl FnOnce(&State, &mut T),
     ) -> Result<T, Error> {
-        let change =
-            |state: &mut State| change(state).inspect(|_| state.delete_old_alerts(Moment::now()));
+        let change = |state: &mut State| {
+            let value = change(state)?;
+            state.delete_old_alerts(Moment::now());
+            state.note_offer(Moment::now());
+            Ok(value)
+        };
         match &mut self.store {
             Some(store) => store.update_then(&mut self.state, running, change, on_stored),
             None => change(&mut self.state),

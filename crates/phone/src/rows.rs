@@ -54,6 +54,7 @@ const CREATED_BY_RELAYS: Key = (11, 6);
 const AUDITS: Key = (11, 7);
 /// Without it, she has agreed to the whole pace alone.
 pub(crate) const CONSENT: Key = (12, 3);
+const OFFER: Key = (12, 4);
 pub(crate) const OLD_CONSENT: Key = (12, 0);
 
 #[derive(Clone, Default, PartialEq)]

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use lantern_notification::{Invitation, MemberKey};
-use lantern_phone::{EntryId, Error, Member, Phone};
+use lantern_phone::{EntryId, Error, Member, Phone, Wishes};
 use lantern_protocol::founding::address::app_of_link;
 use lantern_protocol::{DirectoryStore, OrganizerId, PageNumber, files, fresh};
 use serde_json::{Value, json};
@@ -153,13 +153,14 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
                 federation.as_deref(),
                 app_of_link(&text),
                 &invitation,
-                &way,
+                way.and(reads.choice()),
             )?;
             let who = who.or_ask(&phone.candidates(&invitation), json)?;
-            reads.choice().map_or(Ok(()), |it| phone.agree(it))?;
-            pace::tell(&phone.pace_with(invitation.organizer()));
-            way.choose(&mut phone)?;
-            let joined = phone.join_as(&invitation, who)?;
+            let joined = phone.join_as(&invitation, who);
+            if matches!(joined, Ok(_) | Err(Error::TermsChanged)) {
+                pace::tell(&phone.pace_with(invitation.organizer()));
+            }
+            let joined = joined?;
             let posted = way_back::post(&mut phone, [joined.reply.to_string()])[0];
             show::joined(out, &joined, posted, &phone.status().pace, json)?;
             // She has joined, even if this cannot be stored.
@@ -197,8 +198,12 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Agree { way } => {
             let mut phone = open()?;
-            phone.agree(way.into())?;
+            let agreed = phone.agree(way.into());
             let status = phone.status().pace;
+            if let Err(Error::TermsChanged) = agreed {
+                pace::tell(&status);
+            }
+            agreed?;
             answer(&json!(status), json, |_| pace::all(&status).join("\n"))?;
         }
         Command::Watch { organizer } => open()?.set_watched(organizer, true)?,
@@ -211,7 +216,7 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
             way,
         } => {
             let mut phone = open()?;
-            way.choose(&mut phone)?;
+            phone.wish(way.and(None));
             let left = whom.leave(&mut phone, organizer)?;
             let posted = way_back::post(&mut phone, left.iter().map(|it| it.code.clone()));
             show::left(out, &left, &posted, phone.status().shared, json)?;
@@ -231,7 +236,7 @@ pub fn run(Args { dir, json, command }: Args) -> anyhow::Result<ExitCode> {
                 entries.extend(phone.inbox().into_iter().filter(|_| all && !blocked));
                 ids = whom.select(&phone, &entries)?;
             }
-            let deleted = json!({ "deleted": phone.delete(&ids)? });
+            let deleted = json!({ "deleted": whom.delete(&mut phone, &ids)? });
             answer(&deleted, json, |it| format!("Deleted: {}.", it["deleted"]))?;
         }
         Command::Set(set) => set.apply(&mut open()?, json)?,
@@ -255,14 +260,14 @@ fn open_to_join(
     federation: Option<&Path>,
     app: Option<String>,
     invitation: &Invitation,
-    way: &WayBack,
+    wishes: Wishes,
 ) -> anyhow::Result<(Phone, Option<u64>)> {
     let mut held = match Phone::open(dir) {
         Err(Error::NoPhone(_)) => None,
         phone => Some(phone?),
     };
     // A join by hand asks nobody.
-    held.iter_mut().try_for_each(|it| way.choose(it))?;
+    held.iter_mut().for_each(|it| it.wish(wishes));
     let (directories, date_ms) = match (federation, app) {
         (Some(folder), _) => (Some(DirectoryStore::new(folder).load()?), None),
         (None, Some(app)) => Phone::look_up(held.as_ref(), invitation, &app)?
@@ -281,6 +286,7 @@ fn open_to_join(
         Some(phone) => phone,
     };
     directories.map_or(Ok(()), |newer| phone.add_directories(&newer))?;
+    phone.wish(wishes);
     Ok((phone, date_ms))
 }
 

@@ -1,6 +1,6 @@
 //! How reply codes and leave codes reach the organizer, and what the member is told of that.
 
-use lantern_phone::{Error, Phone, PostingState};
+use lantern_phone::{Choice, Phone, PostingState, Wishes};
 
 #[derive(clap::Args)]
 #[group(multiple = false)]
@@ -14,12 +14,9 @@ pub struct WayBack {
 }
 
 impl WayBack {
-    /// Call it before the code is made, or a run could post it first.
-    pub fn choose(&self, phone: &mut Phone) -> Result<(), Error> {
-        match self.by_hand || self.by_relay {
-            true => phone.set_by_hand(self.by_hand),
-            false => Ok(()),
-        }
+    pub fn and(&self, reads: Option<Choice>) -> Wishes {
+        let by_hand = (self.by_hand || self.by_relay).then_some(self.by_hand);
+        Wishes { by_hand, reads }
     }
 }
 

@@ -52,6 +52,13 @@ impl Whom {
         Ok(Vec::from_iter(lines).join("\n"))
     }
 
+    pub fn delete(&self, phone: &mut Phone, ids: &[EntryId]) -> Result<usize, Error> {
+        match self.enrolment {
+            Some(_) => phone.delete_for_one(ids),
+            None => phone.delete(ids),
+        }
+    }
+
     /// Those of `entries` that are this person's.
     pub fn select(&self, phone: &Phone, entries: &[InboxEntry]) -> anyhow::Result<Vec<EntryId>> {
         let owner = |number| (phone.owner(number)).context("this phone has no such enrolment");

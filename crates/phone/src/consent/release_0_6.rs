@@ -34,12 +34,11 @@ impl Old {
     /// at which the phone was set up and last read.
     pub fn convert(self, directories: &Directories, times_ms: [u64; 2]) -> Consent {
         Consent {
-            spent: super::Spent::NOTHING,
             light: self.light.and_then(|it| it.as_terms(directories, times_ms)),
             whole: self.whole,
             wants_light: self.wants_light,
             forgoes_light: self.forgoes_light,
-            behind_cache: false,
+            ..Consent::default()
         }
     }
 }

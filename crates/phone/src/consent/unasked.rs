@@ -24,11 +24,11 @@ impl Consent {
             }
             _ => Way::Whole,
         };
-        let bytes = Choice::of(way, version).bytes_a_day(version, 1)?;
+        let bytes = Choice::of(way, version).bytes_a_day(version, self.organizers)?;
         (bytes <= self.most_bytes_a_day(directories, version)).then_some(way)
     }
 
-    /// The data that her word covers while `version` is in force, for a member of one or two organizers.
+    /// The data that her word covers while `version` is in force.
     pub fn most_bytes_a_day(self, directories: &Directories, version: &Directory) -> u64 {
         let last_at = |is_light: bool| {
             let so_far = directories.current_and_coming(0);
@@ -37,7 +37,7 @@ impl Consent {
         };
         let at_light = self.light.zip(last_at(true)).and_then(|(light, pages)| {
             // Her terms count one light subscription, and her own way grows and shrinks with that.
-            let hers = Choice::of(light.way, pages).bytes_a_day(pages, 1)?;
+            let hers = Choice::of(light.way, pages).bytes_a_day(pages, self.organizers)?;
             let one = ReadingTerms::of(pages, pages, light.shard)?.bytes_a_day;
             Some((hers as f64 * light.terms.most_bytes_a_day() as f64 / one as f64) as u64)
         });
@@ -56,7 +56,7 @@ impl Consent {
             .way(directories, in_force)
             .filter(|it| it.is_subscribed());
         let spare = way.and_then(|way| {
-            let usual = Choice::of(way, in_force).bytes_a_day(in_force, 1)?;
+            let usual = Choice::of(way, in_force).bytes_a_day(in_force, self.organizers)?;
             Some(
                 self.most_bytes_a_day(directories, in_force)
                     .checked_sub(usual)?

@@ -13,7 +13,7 @@ use crate::consent::{Choice, Consent};
 use crate::error::Error;
 use crate::keeper::{
     Alert, EnrolmentState, EnrolmentStatus, EntryId, Event, InboxEntry, Joined, Left, Member,
-    PaceStatus, Preferences, Record, State, Status, Who,
+    PaceStatus, Preferences, Record, State, Status, Who, Wishes,
 };
 use crate::options::Reads;
 use crate::postbag::{Attempt, Posting};
@@ -171,6 +171,7 @@ impl KeeperHalf {
         }
         state.renew_entries(&mut events, now);
         state.delete_old_alerts(now);
+        state.note_offer(now);
         events.extend(state.pace_question(now));
         events.extend(self.verdict.review(state, now).0);
         events.extend(state.storage_event());
@@ -238,6 +239,11 @@ impl KeeperHalf {
         self.state.member.check_unspent(invitation)
     }
 
+    /// The enrolment that it has made on this phone.
+    pub fn made_by(&self, invitation: &Invitation) -> Option<EnrolmentStatus> {
+        self.state.member.made_by(invitation)
+    }
+
     /// Those whom the invitation may be for, and who have blocked its organizer. Joining as one ends her block.
     pub fn blockers(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {
         self.state.member.blockers(invitation)
@@ -249,9 +255,31 @@ impl KeeperHalf {
         who: Option<Who>,
         rng: &mut impl CryptoRng,
     ) -> Result<Joined, Error> {
-        let now = self.time.now();
-        let joined = self.change(|state| state.join(invitation, who, now, rng));
-        joined.inspect(|_| self.has_unstored_join = true)
+        self.join_with(invitation, who, Wishes::default(), rng)
+    }
+
+    /// If it fails, none of her wishes is granted.
+    pub fn join_with(
+        &mut self,
+        invitation: &Invitation,
+        who: Option<Who>,
+        wishes: Wishes,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Joined, Error> {
+        let (now, was_by_hand) = (self.time.now(), self.is_by_hand());
+        let join = |state: &mut State| state.join(invitation, who, now, rng);
+        let joined = self.change(|state| Ok(state.as_wished(wishes, now, join)))??;
+        if was_by_hand && !self.is_by_hand() {
+            self.state.post_carried_codes();
+        }
+        self.has_unstored_join = true;
+        Ok(joined)
+    }
+
+    /// As [`crate::Phone::date_join`]. Every opening of an app counts as a reboot.
+    pub fn date_join(&mut self, date_ms: u64) {
+        self.state.date_join(date_ms, self.time.now());
+        self.state.unsaved = true;
     }
 
     /// By enrolment, the replies that no organizer has been heard to accept. None while the storage
@@ -328,11 +356,16 @@ impl KeeperHalf {
     /// As [`crate::Phone::agree`].
     pub fn agree(&mut self, choice: Choice) -> Result<(), Error> {
         let now = self.time.now();
-        self.change(|state| state.answer(choice, now))
+        self.change(|state| Ok(state.answer(choice, now)))?
     }
 
     pub fn delete(&mut self, ids: &[EntryId]) -> Result<usize, Error> {
         self.change(|state| state.delete(ids))
+    }
+
+    /// As [`crate::Phone::delete_for_one`].
+    pub fn delete_for_one(&mut self, ids: &[EntryId]) -> Result<usize, Error> {
+        self.change(|state| state.delete_for_one(ids))
     }
 
     /// Nothing that the reader does depends on it.

@@ -19,7 +19,29 @@ use crate::consent::Choice;
 use crate::error::Error;
 use crate::postbag::{Attempt, Posting};
 
+/// What the member asks for along with a join or a leave. `None` changes nothing.
+#[derive(Clone, Copy, Default)]
+pub struct Wishes {
+    /// Whether she carries her codes herself.
+    pub by_hand: Option<bool>,
+    /// How she reads at the light pace.
+    pub reads: Option<Choice>,
+}
+
 impl State {
+    /// Makes that change with her wishes granted. If it fails, none is.
+    pub fn as_wished<T>(
+        &mut self,
+        wishes: Wishes,
+        now: Moment,
+        change: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let before = (self.consent, self.postbag.clone());
+        (wishes.reads).map_or(Ok(()), |it| self.answer(it, now))?;
+        (wishes.by_hand).inspect(|it| self.postbag.set_by_hand(*it));
+        change(self).inspect_err(|_| (self.consent, self.postbag) = before)
+    }
+
     /// Takes what another handle stored during this one's run, and keeps what the run has read since
     /// it last stored anything.
     pub fn adopt(&mut self, stored: Self) {
@@ -69,8 +91,19 @@ impl State {
         Ok(())
     }
 
+    /// A refusal tells her that the terms have changed, so it must be stored too.
     pub fn answer(&mut self, choice: Choice, now: Moment) -> Result<(), Error> {
-        (self.paces(now).answered(choice)).map(|it| self.consent = it)
+        self.note_offer(now);
+        let read = self.offer.take();
+        let outcome = (self.paces(now).answered(choice, read)).map(|it| self.consent = it);
+        self.note_offer(now);
+        outcome
+    }
+
+    /// Call it whenever she may be shown the terms.
+    pub fn note_offer(&mut self, now: Moment) {
+        let offer = self.paces(now).offer(self.offer);
+        self.unsaved |= std::mem::replace(&mut self.offer, offer) != offer;
     }
 
     /// Joining is asking for the organizer's alerts, so it lifts the block of the person who joins.
@@ -147,6 +180,30 @@ impl State {
         let folded = listed.flat_map(|it| self.inbox.folded_into(&self.member.people, it));
         named.extend(Vec::from_iter(folded.map(Alert::identity)));
         Ok(self.delete_where(|alert, _| named.contains(&alert.identity())))
+    }
+
+    /// The same for one person's. A copy that came under another name is listed in its original's place,
+    /// since whoever said that the two are one person may have been wrong.
+    pub fn delete_for_one(&mut self, ids: &[impl Copy + Into<EntryId>]) -> Result<usize, Error> {
+        let named = self.inbox.named_by(ids.iter().map(|it| (*it).into()))?;
+        let people = &self.member.people;
+        let is_anothers = |(copy, _): &(Alert, u64)| {
+            self.inbox.original_of(people, copy).is_some_and(|it| {
+                named.contains(&it.identity())
+                    && people.owner(it.enrolment) != people.owner(copy.enrolment)
+            })
+        };
+        let (others, copies): (Vec<_>, _) =
+            self.inbox.copies.iter().cloned().partition(is_anothers);
+        let ids = Vec::from_iter(
+            named
+                .iter()
+                .flat_map(|it| Some(self.inbox.get(it)?.entry_id())),
+        );
+        self.inbox.copies = copies;
+        (others.into_iter()).for_each(|(copy, got_ms)| self.inbox.add(copy, got_ms));
+        self.name_alerts();
+        self.delete(&ids)
     }
 
     /// Deletes the alerts that have been kept for as long as the member wants.

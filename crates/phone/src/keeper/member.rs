@@ -194,6 +194,12 @@ impl Member {
         }
     }
 
+    pub(crate) fn made_by(&self, invitation: &Invitation) -> Option<EnrolmentStatus> {
+        let (number, _) = self.answer_to(invitation)?;
+        let hers = self.enrolments.iter().find(|it| it.number == number);
+        hers.map(|it| self.status_of(it))
+    }
+
     /// The people of whom the member must say whether the invitation is for one, each by her latest
     /// enrolment. There are none if the phone knows whom it is for.
     pub fn candidates(&self, invitation: &Invitation) -> Vec<EnrolmentStatus> {

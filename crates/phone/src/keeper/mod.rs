@@ -33,6 +33,7 @@ mod told;
 mod unsearched;
 mod window;
 
+pub use acts::Wishes;
 pub(crate) use alert::NO_ENROLMENT;
 pub use alert::{Alert, AlsoFrom, InboxEntry, PassedOn};
 pub(crate) use announcements::{Announcement, Announcements};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lantern_protocol::{Directories, Directory, OrganizerId, Shard, SignedDirectory, costs};
 use lantern_subscription::ReadingTerms;
 pub use lantern_subscription::encrypted::Cost as EncryptedTerms;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::member::Member;
 use super::owed::Owed;
@@ -59,6 +59,14 @@ pub struct LightTerms {
     pub relays: u32,
 }
 
+/// The terms of the light pace that she may have read last. They are the best since her last answer, or
+/// since a question was put to her.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    terms: ReadingTerms,
+    is_question: bool,
+}
+
 impl PaceStatus {
     /// Whether alerts wait at the relays for her answer.
     pub fn is_undecided(&self) -> bool {
@@ -67,9 +75,12 @@ impl PaceStatus {
 }
 
 /// The federation's paces, as they bear on this phone at one moment.
+#[derive(Clone, Copy)]
 pub(crate) struct Paces<'a> {
     pub(super) directories: &'a Directories,
-    pub(super) consent: &'a Consent,
+    pub(super) consent: Consent,
+    /// One whom she is about to follow too.
+    pub(super) joining: Option<OrganizerId>,
     pub(super) member: &'a Member,
     pub(super) owed: &'a Owed,
     pub(super) now_ms: u64,
@@ -80,6 +91,10 @@ pub(crate) struct Paces<'a> {
 impl Paces<'_> {
     /// With `joining`, as it will be once she follows that organizer too.
     pub fn status(&self, joining: Option<OrganizerId>) -> PaceStatus {
+        Self { joining, ..*self }.describe()
+    }
+
+    fn describe(&self) -> PaceStatus {
         let next = consent::next_change(self.directories, self.shard(), self.now_ms);
         let in_force = self.in_force();
         let earlier = (self.unread()).filter(|it| {
@@ -87,7 +102,7 @@ impl Paces<'_> {
                 && it.version < in_force.version
                 && self.way(it).is_some_and(Way::is_subscribed)
         });
-        let pace = |version| self.pace(version, joining);
+        let pace = |version| self.pace(version);
         PaceStatus {
             now: pace(in_force),
             next: next.map(pace),
@@ -112,8 +127,8 @@ impl Paces<'_> {
     }
 
     /// The question and the notice.
-    pub(super) fn to_tell(&self) -> [Option<Pace>; 2] {
-        [self.question(), self.notice()].map(|it| Some(self.pace(it?, None)))
+    pub(super) fn to_tell(self) -> [Option<Pace>; 2] {
+        [self.question(), self.notice()].map(|it| Some(self.pace(it?)))
     }
 
     pub(super) fn may_read_declined(&self) -> bool {
@@ -151,7 +166,16 @@ impl Paces<'_> {
     }
 
     fn way(&self, version: &Directory) -> Option<Way> {
-        (self.consent).way_among(self.directories, version, self.in_force())
+        (self.consent.following(self.organizers())).way_among(
+            self.directories,
+            version,
+            self.in_force(),
+        )
+    }
+
+    fn organizers(&self) -> usize {
+        let followed = self.member.enrolments.iter().map(|it| it.organizer);
+        BTreeSet::from_iter(followed.chain(self.joining)).len()
     }
 
     fn shard(&self) -> Shard {
@@ -164,10 +188,9 @@ impl Paces<'_> {
         (version.settings).round_start_ms(consent::start(self.directories, version, terms))
     }
 
-    fn pace(&self, version: &SignedDirectory, joining: Option<OrganizerId>) -> Pace {
+    fn pace(&self, version: &SignedDirectory) -> Pace {
         let (settings, from_ms) = (&version.settings, self.pace_begins_ms(version));
-        let organizers = self.member.enrolments.iter().map(|it| it.organizer);
-        let organizers = BTreeSet::from_iter(organizers.chain(joining)).len();
+        let organizers = self.organizers();
         let light_bytes = Choice::LightReads.bytes_a_day(version, organizers);
         let shard = self.shard();
         let holders = consent::holders(version, self.in_force());
@@ -190,21 +213,48 @@ impl Paces<'_> {
         }
     }
 
-    /// Her answer is for one pace that [`Paces::status`] shows, and for no change that lies behind it.
-    pub(super) fn answered(&self, choice: Choice) -> Result<Consent, Error> {
-        let (directories, in_force, shard) = (self.directories, self.in_force(), self.shard());
-        let next = consent::next_change(directories, shard, self.now_ms);
+    /// What an answer at the light pace would agree to, unless she may still have `earlier` in mind.
+    pub(super) fn offer(&self, earlier: Option<Offer>) -> Option<Offer> {
+        let about = self.about(Choice::LightReads)?;
+        let holders = consent::holders(about, self.in_force());
+        let now = Offer {
+            terms: ReadingTerms::of(about, holders, self.shard())?,
+            is_question: self.question().or(self.notice()).is_some(),
+        };
+        let is_in_mind = |it: &Offer| {
+            it.is_question == now.is_question
+                && (it.terms.colluders > now.terms.colluders
+                    || it.terms.bytes_a_day < now.terms.bytes_a_day)
+        };
+        earlier.filter(is_in_mind).or(Some(now))
+    }
+
+    /// An answer is for one pace that [`Paces::status`] shows, and for no change that lies behind it.
+    fn about(&self, choice: Choice) -> Option<&SignedDirectory> {
+        let (directories, in_force) = (self.directories, self.in_force());
+        let next = consent::next_change(directories, self.shard(), self.now_ms);
         let shown = [self.question(), self.notice(), Some(in_force), next];
         let others = directories.current_and_coming(0).rev();
-        let about = (shown.into_iter().flatten().chain(others))
+        (shown.into_iter().flatten().chain(others))
             .find(|it| it.layout.is_none() == (choice == Choice::WholePace))
             .or(matches!(choice, Choice::WholeReads | Choice::EncryptedReads).then_some(in_force))
-            .ok_or(Error::NoSuchPace)?;
+    }
+
+    /// Her word with this answer, if the terms are no worse than those that she may have `read`.
+    pub(super) fn answered(&self, choice: Choice, read: Option<Offer>) -> Result<Consent, Error> {
+        if let Some((read, now)) = read.zip(self.offer(None)) {
+            let is_covered = match choice {
+                Choice::WholePace => true,
+                Choice::LightReads => read.terms.cover(now.terms),
+                _ => read.terms.cover(now.terms.trusting_nobody()),
+            };
+            is_covered.then_some(()).ok_or(Error::TermsChanged)?;
+        }
         let shown = Shown {
-            about,
-            in_force,
-            shard,
+            about: self.about(choice).ok_or(Error::NoSuchPace)?,
+            in_force: self.in_force(),
+            shard: self.shard(),
         };
-        Ok(self.consent.with(choice, directories, shown))
+        Ok(self.consent.with(choice, self.directories, shown))
     }
 }

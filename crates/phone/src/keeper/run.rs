@@ -1,5 +1,7 @@
 //! The start and end of a run, and what each of its readers begins with.
 
+use std::collections::BTreeSet;
+
 use lantern_protocol::{Directory, PageNumber};
 
 use super::cursor::CHECKPOINT_PAGES;
@@ -142,7 +144,7 @@ impl State {
         followed.extend(self.member.followed(self.directories.latest()));
         followed.sort();
         followed.dedup();
-        let consent = self.consent;
+        let consent = self.consent.following(followed.len());
         Choices { followed, consent }
     }
 
@@ -156,13 +158,16 @@ impl State {
         let is_hers = |it: &_| followed().any(|own| own == *it);
         let has_left = !told.followed.iter().all(is_hers) && self.reads_encrypted();
         let needs_slots = lacks_slot || has_left;
+        let consent = self
+            .consent
+            .following(BTreeSet::from_iter(followed()).len());
         let differs = |version: &Directory| {
-            let way = self.consent.way(directories, version);
+            let way = consent.way(directories, version);
             way != told.consent.way(directories, version)
-                || self.consent.trusts(version) != told.consent.trusts(version)
+                || consent.trusts(version) != told.consent.trusts(version)
                 || (needs_slots && way.is_some_and(Way::is_subscribed))
         };
-        if (needs_slots || told.consent != self.consent)
+        if (needs_slots || told.consent != consent)
             && !self.run.is_between_readers()
             && (planned.chain(self.record.owed.versions(directories))).any(|it| differs(it))
         {

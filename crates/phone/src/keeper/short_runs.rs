@@ -9,7 +9,7 @@ use lantern_protocol::PageNumber;
 use crate::clock::Moment;
 use crate::report::BacklogOrder;
 
-/// After a run that was cut short, the cursor may be stored at any multiple of this.
+/// After a run that was cut short, the cursor and the pages before it may be stored at any multiple of this.
 const BLOCK_PAGES: u64 = 32;
 /// It then waits for this long, or for a quarter of the run so far. More writes would wear the flash, and
 /// give a kill more chances to show how fast the keeper is.
@@ -52,8 +52,13 @@ impl Headway {
 
     /// The cursor has moved to `next`. Returns whether to store it.
     pub fn note_page(&mut self, next: PageNumber, is_level: bool, now: Moment) -> bool {
-        let (ends_block, now_ms) = (next.0.is_multiple_of(BLOCK_PAGES), now.uptime_ms);
         self.has_moved = true;
+        self.note_earlier_page(next, is_level, now)
+    }
+
+    /// The look-back has been read up to `next`. Returns whether to store it.
+    pub fn note_earlier_page(&mut self, next: PageNumber, is_level: bool, now: Moment) -> bool {
+        let (ends_block, now_ms) = (next.0.is_multiple_of(BLOCK_PAGES), now.uptime_ms);
         let is_due = self.stuck_runs > 0 && !is_level && ends_block && now_ms >= self.stores_ms;
         if is_due {
             self.stores_ms = now_ms + LEAST_GAP_MS.max(now_ms.saturating_sub(self.began_ms) / 4);

@@ -11,7 +11,7 @@ use super::event::{Event, Fork};
 use super::inbox::Inbox;
 use super::member::Member;
 use super::order;
-use super::pace::Paces;
+use super::pace::{Offer, Paces};
 use super::preferences::Preferences;
 use super::record::{Progress, Record, Run, RunStatus};
 use super::time::Clock;
@@ -26,6 +26,7 @@ pub(crate) struct State {
     pub member: Member,
     pub preferences: Preferences,
     pub consent: Consent,
+    pub offer: Option<Offer>,
     /// The organizers of whose computers she wants to be warned.
     pub watched: Vec<OrganizerId>,
     pub absences: Absences,
@@ -54,6 +55,7 @@ impl State {
         let (shard, joined_ms) = (member.shard(&directories), record.created.wall_ms);
         Self {
             consent: Consent::on_joining(Choice::ON_JOINING, &directories, shard, joined_ms),
+            offer: None,
             directories,
             member,
             preferences: Preferences::default(),
@@ -101,7 +103,8 @@ impl State {
     pub fn paces(&self, now: Moment) -> Paces<'_> {
         Paces {
             directories: &self.directories,
-            consent: &self.consent,
+            consent: self.consent,
+            joining: None,
             member: &self.member,
             owed: &self.record.owed,
             now_ms: self.time_ms(now),

@@ -30,6 +30,7 @@ impl Rows {
         rows.put(UNDATED, &state.inbox.undated);
         rows.put_all(COPY, &state.inbox.copies);
         rows.put(CONSENT, &state.consent);
+        rows.put(OFFER, &state.offer);
         rows.seal(generation);
         rows
     }
@@ -103,6 +104,7 @@ impl Rows {
         let old =
             || (self.get(OLD_CONSENT)).map(|it: Old| it.convert(&state.directories, times_ms));
         state.consent = self.get(CONSENT).or_else(old).unwrap_or_default();
+        state.offer = self.or_default(OFFER);
         // Up to release 0.7.0 nothing recorded what she had read, so all that she was told of counts as read.
         if !self.0.contains_key(&READ) && self.is_whole() {
             let held = state.inbox.iter().map(|it| it.0.identity());

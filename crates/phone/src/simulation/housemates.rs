@@ -102,6 +102,18 @@ fn her_block_outlasts_his_join_and_ends_with_her_own() {
 }
 
 #[test]
+fn deleting_all_for_her_lists_the_copies_that_came_under_his_name() {
+    let mut phone = ana_and_ben(same_as(ANA));
+    for (number, id) in [(ANA, 5), (BEN, 5), (ANA, 6)] {
+        phone.read(number, alert(id, "To all"));
+    }
+    let hers = [AlertId(5), AlertId(6)];
+    assert_eq!(phone.state.delete_for_one(&hers).unwrap(), 2);
+    restart(&mut phone);
+    assert_eq!(holders(&phone), [BEN]);
+}
+
+#[test]
 fn one_who_joined_as_the_wrong_person_gets_his_copy_once_he_says_so() {
     let mut phone = ana_and_ben(same_as(ANA));
     for (number, id) in [(ANA, 5), (BEN, 5), (ANA, 6), (BEN, 6)] {

@@ -17,7 +17,7 @@ pub const PAGES_AN_AUDIT: u64 = 1000;
 pub struct Cost {
     /// The TCP payload of her answers, her audits, and a new question each day.
     pub bytes_a_day: u64,
-    /// A page is no larger than the smallest answer, so the phone reads whole pages and trusts nobody.
+    /// A page is no larger than her answers, so the phone reads whole pages and trusts nobody.
     pub reads_whole: bool,
 }
 
@@ -70,18 +70,18 @@ impl Cost {
         let slot_bytes = Shape::new(settings.pace.into()).ok()?.question_bytes();
         let answers = |slots| costs::a_day(settings, Self::answer_bytes(directory, slots)) as u64;
         let whole = costs::whole_bytes_a_day(settings) as u64;
-        let reads_whole = whole <= answers(SLOT_COUNTS[0]);
         let (most, organizers) = (SLOT_COUNTS[SLOT_COUNTS.len() - 1], organizers.max(1));
         let questions = (0..organizers).step_by(most).map(|before| {
             let fits = |slots: &usize| before + slots >= organizers;
-            let slots = SLOT_COUNTS.into_iter().find(fits).unwrap_or(most);
-            answers(slots) + (slots * slot_bytes) as u64
+            SLOT_COUNTS.into_iter().find(fits).unwrap_or(most)
         });
+        let answers: u64 = questions.clone().map(answers).sum();
+        let reads_whole = whole <= answers;
         Some(Self {
             bytes_a_day: if reads_whole {
                 whole
             } else {
-                questions.sum::<u64>() + whole / PAGES_AN_AUDIT
+                answers + (questions.sum::<usize>() * slot_bytes) as u64 + whole / PAGES_AN_AUDIT
             },
             reads_whole,
         })

@@ -65,3 +65,31 @@ fn every_way_to_join_and_leave_dials_the_same_for_a_new_organizer_as_for_a_known
         assert_eq!(known.concat().is_empty(), way == "--by-hand");
     }
 }
+
+#[test]
+fn a_join_or_leave_that_fails_changes_no_setting() {
+    let mut world = World::founded(4);
+    world.kill("phone");
+    let invite = |name: &str| {
+        let printed = world.ok(&format!("org --dir ana invite {name}"));
+        let code = (printed.split_whitespace()).find(|it| it.starts_with("lantern:"));
+        code.unwrap().to_owned()
+    };
+    let join = "member --dir phone join";
+    world.ok(&format!(
+        "{join} --someone-else --by-hand {}",
+        invite("Eli")
+    ));
+    let phone = || lantern_phone::Phone::open(&world.path("phone")).unwrap();
+    let before = phone().status().pace;
+    for failing in [
+        format!(
+            "{join} --by-relay --whole-reads --same-as 9 {}",
+            invite("Flo")
+        ),
+        "member --dir phone leave --by-relay 7".into(),
+    ] {
+        assert!(!world.run(&failing).status.success(), "{failing}");
+        assert!(phone().is_by_hand() && phone().status().pace == before);
+    }
+}

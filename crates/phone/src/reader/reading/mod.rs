@@ -85,11 +85,13 @@ impl Reading {
         let shard = start.directories.latest().settings.shard_of(start.bucket);
         let shard = shard.expect("a member's bucket exists");
         let reached = start.cursor.map(|it| it.round).unwrap_or_default();
+        let mut choices = start.choices;
+        choices.consent = choices.consent.following(choices.followed.len());
         Self {
             setup: Setup {
                 bucket: start.bucket,
                 shard,
-                choices: start.choices,
+                choices,
                 reads: resources.reads,
                 cached: resources.cached,
                 pool: resources.pool,

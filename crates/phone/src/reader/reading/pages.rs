@@ -40,9 +40,9 @@ impl Reading {
         }
     }
 
-    /// Whether its pages take no more data than their encrypted answers would.
+    /// Whether its pages take no more data than her encrypted answers would.
     fn is_small(&self, version: &SignedDirectory) -> bool {
-        Cost::of(version, 1).is_some_and(|it| it.reads_whole)
+        Cost::of(version, self.setup.choices.followed.len()).is_some_and(|it| it.reads_whole)
     }
 
     /// What her word covers today beyond her usual way.

@@ -8,7 +8,6 @@ use crate::simulation::at;
 use crate::simulation::world::lay_out;
 
 #[test]
-#[should_panic(expected = "open bug: early-choice-of-whole-reads-forgotten")]
 fn whole_reads_that_she_chose_at_the_whole_pace_hold_at_the_light_one() {
     let mut world = paces::at_the_whole_pace(10);
     let mut trial = Trial::new(&world, 0);
@@ -17,10 +16,7 @@ fn whole_reads_that_she_chose_at_the_whole_pace_hold_at_the_light_one() {
     publish(&mut world, 10);
     trial.run_to_the_last_page(&world);
     let asks = |it: &(_, _, Request)| matches!(it.2, Request::Ask { .. });
-    assert!(
-        !trial.link.frames.iter().any(asks),
-        "open bug: early-choice-of-whole-reads-forgotten"
-    );
+    assert!(!trial.link.frames.iter().any(asks));
 }
 
 #[test]
@@ -54,20 +50,15 @@ fn taken_and_agreed(organizers: u16) -> (u64, u64) {
 }
 
 #[test]
-#[should_panic(expected = "open bug: many-organizers-exceed-agreed-data")]
 fn a_member_of_nine_organizers_takes_no_more_data_than_her_word_covers() {
     READS_ENCRYPTED.set(true);
     let (taken, agreed) = taken_and_agreed(2);
     assert!(taken <= agreed, "{taken} of {agreed}");
     let (taken, agreed) = taken_and_agreed(9);
-    assert!(
-        taken <= agreed,
-        "open bug: many-organizers-exceed-agreed-data: {taken} bytes a page, of {agreed}"
-    );
+    assert!(taken <= agreed, "{taken} bytes a page, of {agreed}");
 }
 
 #[test]
-#[should_panic(expected = "open bug: answer-names-no-terms")]
 fn her_answer_is_not_for_weaker_terms_than_those_that_she_read() {
     let mut world = following(1);
     let (mut state, now) = (Trial::new(&world, 0).state, at(world.now_ms()));
@@ -77,6 +68,8 @@ fn her_answer_is_not_for_weaker_terms_than_those_that_she_read() {
             it.shards[0].truncate(replicas.into());
         });
         state.add_directories(&world.directories).unwrap();
+        state.note_offer(now);
+        *state = crate::rows::Rows::of(state, 0).state().unwrap();
     };
     let asked = |state: &crate::keeper::State| {
         let question = state.paces(now).status(None).question?;
@@ -86,6 +79,9 @@ fn her_answer_is_not_for_weaker_terms_than_those_that_she_read() {
     assert_eq!(asked(&state), Some(3));
     // This comes between her reading and her answer.
     shrink_to(&mut state, 2);
+    let refusal = state.answer(Choice::LightReads, now);
+    assert!(matches!(refusal, Err(crate::Error::TermsChanged)));
+    assert_eq!(asked(&state), Some(2));
     state.answer(Choice::LightReads, now).unwrap();
-    assert_eq!(asked(&state), Some(2), "open bug: answer-names-no-terms");
+    assert_eq!(asked(&state), None);
 }
