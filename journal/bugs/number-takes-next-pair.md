@@ -1,9 +1,11 @@
-# Open: a number that is written in pairs takes the next two digits
+# A number that was written in pairs took the next two digits
 
-**Found** by a model that tested the app. "+34 612 34 56 78 10 minutes before" dials a number that ends in 10.
+**Found** by a model that tested the app. "+34 612 34 56 78 10 minutes before" dialled a number that ends in 10. A long group did the same, as in "+44 20 7946 0018 100 places".
 
-**Cause.** The app does not know how long each country's numbers are. After a long group it doubts a short one, but among pairs nothing tells.
+**Cause.** The app doubted a short last group only after a long one.
 
-**The untried cure** is a library that knows those lengths, which would be most of the app's size.
+**Fix.** A number stays text if it is long enough to be whole without its last group. That is ten digits with a dialling code, nine with a leading zero, and otherwise eight. Ten countries whose numbers have twelve digits are excepted at that length. A library of every country's lengths would have been most of the app's size.
 
-**Test.** "a number that is written in pairs does not take the next word's digits", which is expected to fail.
+**Cost.** Some long numbers in short groups can no longer be tapped, such as `0532 123 45 67`. A number that is shorter than those lengths, as in a few small countries, can still take a following pair.
+
+**Test.** "a number that is written in pairs does not take the next word's digits".

@@ -16,4 +16,4 @@ An address ends at any mark outside ASCII. It stays text if that is a dash or an
 
 **Tests.** The last four in the app's `browser/tappable.test.js`.
 
-**A bug in the first fix,** which a model found by testing it. An address was cut at a degree sign or a no-break hyphen, and the second half of a name could become a link to another site. Any mark with a letter or a digit straight after it now leaves the end in doubt, unless it is a sentence's. [Numbers in pairs](number-takes-next-pair.md) can still go wrong.
+**A bug in the first fix,** which a model found by testing it. An address was cut at a degree sign or a no-break hyphen, and the second half of a name could become a link to another site. Any mark with a letter or a digit straight after it now leaves the end in doubt, unless it is a sentence's. [Numbers in pairs](number-takes-next-pair.md) were mended later.

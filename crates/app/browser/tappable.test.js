@@ -118,9 +118,15 @@ test("an address ends at a mark outside ASCII, and stays text if its end is in d
     ["https://example.org/vote—it closes, https://example.org/tenant’s-rights, https://example.org/1\u20132"],
   ]));
 
-test("a number that is written in pairs does not take the next word's digits", () => {
-  const isRight = partsOf("+34 612 34 56 78 10 minutes before").every(
-    (it) => it.href !== "tel:+3461234567810",
-  );
-  assert.throws(() => assert(isRight, "open bug: number-takes-next-pair"), /open bug/);
-});
+test("a number that is written in pairs does not take the next word's digits", () =>
+  check([
+    ["+34 612 34 56 78 10 minutes before"],
+    ["01 99 00 12 34 10 minutes avant"],
+    ["Ring 22 33 44 55 10 minutter"],
+    ["+45 22 33 44 55 10 minutter"],
+    ["+44 20 7946 0018 100 places are left"],
+    ["Call 612345678 100 places are left"],
+    ["+34 612 34 56 78, 10 minutes before", "tel:+34612345678"],
+    ["+33 1 99 00 12 34 ou +90 532 123 45 67", "tel:+33199001234", "tel:+905321234567"],
+    ["+44 (0)7700 900 123", "tel:+447700900123"],
+  ]));
