@@ -28,4 +28,4 @@ These are single runs of a development build, on two cores of a busy machine, wi
 | 20,000 | 2.0 s | 1.6 s | 86 and 86 MiB | 1.6 MB |
 | 600,000 | 50 s | 50 s | 96 and 132 MiB | 49 MB |
 
-The sheet is spooled to a temporary file that has no name, as for the other exports. That file is not encrypted, and is not counted above. The console shows no count while it waits, and the largest roster was tried only through the command.
+The sheet is spooled to a temporary file that has no name, as for the other exports. That file is not counted above, and [was not encrypted](bugs/export-spooled-in-the-clear.md) at first. The console shows no count while it waits, and the largest roster was tried only through the command.

@@ -1,11 +1,13 @@
-# Open: an export waits in a temporary file that is not encrypted
+# An export waited in a temporary file that was not encrypted
 
 **Found by** a model that read the journal and the code of release 0.8.0.
 
-**How it shows.** An organizer exports her roster, her alerts or the links for a mail merge. Whoever later reads the free blocks of the agent's disk may find them, and a link that is still unused enrols anyone.
+**How it showed.** An organizer exported her roster, her alerts or the links for a mail merge. Whoever later read the free blocks of the agent's disk might find them, and a link that is still unused enrols anyone.
 
-**Cause.** `export` writes the workbook to a file that has no name, so that a large one needs little memory. The workbook's library spools its rows in the same way. Neither file is encrypted.
+**Cause.** The workbook was written to a file that has no name, so that a large one needed little memory. The workbook's library spooled its rows in the same way. Neither file was encrypted.
 
-**Untried cure.** Encrypt the spool under a key that is held only in memory, or stream the workbook to the caller. Either needs a way to write rows without the library's own spool.
+**Fix.** The workbook is written in one pass, into a file that is encrypted under a key which only memory has. The library can keep rows only in memory or in a plain file, so the agent now writes the few parts of a workbook of texts itself. Streaming it to the caller was rejected, since a slow reader would hold up imports and a late failure could not be answered.
 
-**Test.** `the_file_that_an_export_waits_in_shows_no_link`, which is expected to fail. It covers the finished workbook only.
+**Cost.** About 130 lines in place of the library.
+
+**Test.** `the_file_that_an_export_waits_in_shows_no_link`.

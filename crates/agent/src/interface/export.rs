@@ -5,17 +5,17 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::Seek;
+use std::io::BufWriter;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use jiff::Timestamp;
 use roaring::RoaringBitmap;
-use rust_xlsxwriter::{Format, Workbook, XlsxError};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
+use super::spool::Spool;
+use super::workbook::{self, Row};
 use super::{Agent, aside};
 use crate::{
     AlertStatus, AlertsQuery, Audience, Error, INVITATION_HEADING, Listed, MailMerge, PeoplePage,
@@ -23,8 +23,6 @@ use crate::{
 };
 
 const PAGE: usize = 2_000;
-/// As many as a sheet holds below its headings. More go on to another.
-const SHEET_ROWS: u32 = (1 << 20) - 1;
 /// The columns of the roster that are not fields. An import knows an export by them. The last is
 /// there only if some fields have no column, and holds those as a JSON object.
 pub const EXPORT_HEADINGS: [&str; 6] = [
@@ -56,9 +54,6 @@ const ALERT_HEADINGS: [&str; 14] = [
 
 const NAMES_CHARACTERS: usize = 10_000;
 
-/// Cells, each with its column.
-type Row = Vec<(u16, String)>;
-
 /// Where a person's details go.
 struct Columns {
     headings: Vec<String>,
@@ -67,8 +62,8 @@ struct Columns {
 }
 
 impl Agent {
-    /// An xlsx file that has no name.
-    pub async fn export_people(&self) -> Result<File> {
+    /// An xlsx file.
+    pub async fn export_people(&self) -> Result<Spool> {
         // No list of people is applied while it is read.
         let _whole = self.begin_import().await?;
         let mut fields = self.fields().await?;
@@ -85,9 +80,9 @@ impl Agent {
         export(columns.headings.clone(), page).await
     }
 
-    /// Invites people, and gives their links beside the columns that were asked for, in an xlsx file that
-    /// has no name. Whoever reads a link first can use it.
-    pub async fn export_invitations(&self, wanted: MailMerge) -> Result<File> {
+    /// Invites people, and gives their links beside the columns that were asked for, in an xlsx file.
+    /// Whoever reads a link first can use it.
+    pub async fn export_invitations(&self, wanted: MailMerge) -> Result<Spool> {
         // A list that is half applied may have opt-outs to come.
         let _whole = self.begin_import().await?;
         let mut headings = wanted.columns.clone();
@@ -140,8 +135,8 @@ impl Agent {
         Ok(holders)
     }
 
-    /// An xlsx file that has no name, with the newest alert first.
-    pub async fn export_alerts(&self) -> Result<File> {
+    /// An xlsx file, with the newest alert first.
+    pub async fn export_alerts(&self) -> Result<Spool> {
         let page = async |before| {
             let (limit, open) = (PAGE, false);
             let page = self
@@ -162,7 +157,7 @@ impl Agent {
 async fn export<Next, P: Future<Output = Result<(Vec<Row>, Option<Next>)>>>(
     headings: Vec<String>,
     page: impl Fn(Option<Next>) -> P,
-) -> Result<File> {
+) -> Result<Spool> {
     let (sender, mut pages) = mpsc::channel(1);
     let read = async move {
         let (mut rows, mut next) = page(None).await?;
@@ -172,37 +167,14 @@ async fn export<Next, P: Future<Output = Result<(Vec<Row>, Option<Next>)>>>(
         Ok::<_, Error>(())
     };
     let written = aside(move || {
-        let mut file = tempfile::tempfile()?;
+        let mut spool = Spool::new()?;
         let rows = std::iter::from_fn(|| pages.blocking_recv()).flatten();
-        let written = write(&headings, rows, &mut file);
-        written
+        workbook::write(&headings, rows, BufWriter::new(&mut spool))
             .map_err(|error| Error::Storage(format!("the workbook was not written: {error}")))?;
-        Ok(file.rewind().map(|()| file)?)
+        Ok(spool.rewound()?)
     });
     let (read, written) = tokio::join!(read, written);
     read.and(written)
-}
-
-fn write(
-    headings: &[String],
-    rows: impl Iterator<Item = Row>,
-    file: &mut File,
-) -> Result<(), XlsxError> {
-    let (mut workbook, mut rows) = (Workbook::new(), rows.peekable());
-    let text = Format::new().set_num_format("@");
-    loop {
-        let sheet = workbook.add_worksheet_with_constant_memory()?;
-        sheet.write_row_with_format(0, 0, headings, &text.clone().set_bold())?;
-        sheet.set_freeze_panes(1, 0)?;
-        for (number, row) in (1..=SHEET_ROWS).zip(&mut rows) {
-            for (column, cell) in row.into_iter().filter(|(_, cell)| !cell.is_empty()) {
-                sheet.write_string_with_format(number, column, cell, &text)?;
-            }
-        }
-        if rows.peek().is_none() {
-            return workbook.save_to_writer(file);
-        }
-    }
 }
 
 impl Columns {
@@ -307,40 +279,27 @@ fn word(value: impl Serialize) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Cursor, Read, Seek};
+
     use calamine::{Data, Reader, Xlsx};
 
     use super::*;
 
-    #[test]
-    fn what_looks_like_a_formula_or_a_number_stays_text() {
-        let texts = [
-            "=HYPERLINK(\"x\")",
-            "+44 7700",
-            "@SUM(A1)",
-            "007",
-            "1-2",
-            "TRUE",
-        ];
-        let mut file = tempfile::tempfile().unwrap();
-        let rows = texts.iter().map(|text| cells([text.to_string()]));
-        write(&["=heading".into()], rows, &mut file).unwrap();
-        let mut workbook = Xlsx::new(std::io::BufReader::new(file)).unwrap();
-        assert!(workbook.worksheet_formula("Sheet1").unwrap().is_empty());
-        let sheet = workbook.worksheet_range("Sheet1").unwrap();
-        let cells = sheet.rows().skip(1).map(|row| row[0].clone());
-        assert!(cells.eq(texts.map(|text| Data::String(text.into()))));
-    }
-
     #[tokio::test]
-    #[should_panic(expected = "open bug: export-spooled-in-the-clear")]
     async fn the_file_that_an_export_waits_in_shows_no_link() {
         let link = "https://app.example/#secret";
         let page = async |_: Option<()>| Ok((vec![cells([link.to_owned()])], None));
-        let file = export(vec![INVITATION_HEADING.into()], page).await.unwrap();
-        let shows_it = Xlsx::new(std::io::BufReader::new(file)).is_ok_and(|mut it| {
-            let sheet = it.worksheet_range("Sheet1").unwrap();
-            sheet.get((1, 0)) == Some(&Data::String(link.into()))
-        });
-        assert!(!shows_it, "open bug: export-spooled-in-the-clear");
+        let mut spool = export(vec![INVITATION_HEADING.into()], page).await.unwrap();
+        let shows_it = |file: &mut dyn Read| {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes).unwrap();
+            Xlsx::new(Cursor::new(bytes)).is_ok_and(|mut it| {
+                let sheet = it.worksheet_range("Sheet1").unwrap();
+                sheet.get((1, 0)) == Some(&Data::String(link.into()))
+            })
+        };
+        assert!(!shows_it(&mut spool.file));
+        spool.file.rewind().unwrap();
+        assert!(shows_it(&mut spool));
     }
 }

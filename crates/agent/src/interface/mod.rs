@@ -14,11 +14,13 @@ mod replies;
 mod setup;
 #[cfg(feature = "simulation")]
 mod simulated;
+mod spool;
 pub(crate) mod start;
 mod tokens;
 mod tries;
 mod unlocking;
 mod upkeep;
+mod workbook;
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};

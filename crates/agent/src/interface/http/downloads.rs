@@ -2,7 +2,7 @@
 //! made at once, and one that is not read is given up.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::time::Duration;
 
 use axum::Json;
@@ -14,8 +14,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
-use tokio_util::io::ReaderStream;
 
+use crate::interface::spool::Spool;
 use crate::{Agent, MailMerge, Result};
 
 const PIECE_BYTES: usize = 64 << 10;
@@ -27,6 +27,23 @@ static UNDER_WAY: Semaphore = Semaphore::const_new(2);
 #[serde(deny_unknown_fields)]
 pub struct Ticket {
     ticket: Option<u64>,
+}
+
+/// What is downloaded, with the file that it lies in.
+trait Download: Read + Send + 'static {
+    fn file(&self) -> &File;
+}
+
+impl Download for File {
+    fn file(&self) -> &File {
+        self
+    }
+}
+
+impl Download for Spool {
+    fn file(&self) -> &File {
+        &self.file
+    }
 }
 
 /// It counts as a backup only with a ticket, and once that is said to be saved.
@@ -57,13 +74,13 @@ pub async fn alerts(agent: Agent) -> Result<Response> {
 }
 
 /// `make` gives the file, and what to do when only its last piece is left to go.
-async fn download<D: FnOnce() + Send + 'static>(
+async fn download<F: Download, D: FnOnce() + Send + 'static>(
     name: &str,
-    make: impl Future<Output = Result<(File, D)>>,
+    make: impl Future<Output = Result<(F, D)>>,
 ) -> Result<Response> {
     let permit = UNDER_WAY.acquire().await;
     let (file, done) = make.await?;
-    let length = file.metadata()?.len();
+    let length = file.file().metadata()?.len();
     let (sender, mut pieces) = mpsc::channel(1);
     // A body is not polled while its reader is stalled, so a task of its own keeps the time.
     tokio::spawn(async move {
@@ -84,15 +101,20 @@ async fn download<D: FnOnce() + Send + 'static>(
 
 /// `None` if it ends early, which the reader sees as an answer that is cut short.
 async fn feed(
-    file: File,
+    mut file: impl Download,
     mut left: u64,
     sender: mpsc::Sender<Bytes>,
     done: impl FnOnce(),
 ) -> Option<()> {
-    let mut pieces = ReaderStream::with_capacity(tokio::fs::File::from_std(file), PIECE_BYTES);
     loop {
         let room = tokio::time::timeout(LONGEST_PAUSE, sender.reserve());
-        let (room, piece) = (room.await.ok()?.ok()?, pieces.next().await?.ok()?);
+        let room = room.await.ok()?.ok()?;
+        let read = tokio::task::spawn_blocking(move || {
+            let mut piece = vec![0; left.min(PIECE_BYTES as u64) as usize];
+            (file.read_exact(&mut piece)).map(|()| (file, Bytes::from(piece)))
+        });
+        let piece;
+        (file, piece) = read.await.ok()?.ok()?;
         left -= piece.len() as u64;
         if left == 0 {
             done();
