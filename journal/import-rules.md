@@ -80,6 +80,6 @@ The aim was to delete more than was added, and it was missed. `gaps.rs`, `sectio
 
 ## Still open
 
-- [A cut code among whole ones is imported](bugs/cut-code-among-whole.md).
+- [A cut code is imported if chance could have given its zeros](bugs/cut-code-among-whole.md).
 - [Applicants whose ids are like another block's become members](bugs/applicants-like-a-block.md).
 - [Someone who opted out and was removed is recognized only by her exact name](bugs/removed-leaver-returns.md).

@@ -76,6 +76,7 @@ impl Statuses {
         roles: &mut Roles,
         report: &mut Report,
     ) -> Result<Self, Error> {
+        check_answers(layout, options)?;
         let columns = (0..layout.columns.len()).filter_map(|index| {
             let cells = rows.clone().map(|it| it.0.cell(index));
             Column::of(layout, (index, cells), options, roles)
@@ -193,11 +194,7 @@ impl Column {
             _ => return None,
         };
         let mut answers = HashMap::from_iter(roles.statuses.under(&key));
-        answers.extend(answers_in(options, |answer| {
-            let mut splits = answer.match_indices('=').map(|it| answer.split_at(it.0));
-            let split = splits.find(|it| headings::same(it.0, heading))?;
-            Some(&split.1[1..])
-        }));
+        answers.extend(answers_in(options, |it| value_under(heading, it)));
         Some(Self {
             index,
             heading: heading.into(),
@@ -315,6 +312,32 @@ impl Column {
             all => Some(all.iter().any(|it| answer(it) != Some(false))),
         }
     }
+}
+
+/// The value in an answer such as `Status=Lapsed`, if it is about this heading.
+fn value_under<'a>(heading: &str, answer: &'a str) -> Option<&'a str> {
+    let mut splits = answer.match_indices('=').map(|it| answer.split_at(it.0));
+    let split = splits.find(|it| headings::same(it.0, heading))?;
+    Some(&split.1[1..])
+}
+
+/// Fails if an answer names one date, since it would hold for every other.
+fn check_answers(layout: &Layout, options: &Options) -> Result<(), Error> {
+    for answer in options.send_if.iter().chain(&options.opt_out_if) {
+        let value = (layout.columns.iter()).find_map(|it| value_under(&it.heading, answer));
+        let value = cell::value(value.unwrap_or(answer).trim());
+        let label = label(value);
+        let rest = value.strip_prefix(label).unwrap_or(value);
+        if label != value && dates::read(rest).is_some() {
+            return Err(Error::Ambiguous(format!(
+                "the answer {} names one date, but an answer holds whatever the date; give {} as its \
+                 value if you mean them all, or else opt people out by hand",
+                quote(answer),
+                quote(label)
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The key of each value that `value` finds in her answers, with whether it opts out. That wins.

@@ -81,7 +81,7 @@ fn long_codes_that_were_ended_with_zeros_are_rounded_numbers() {
 fn real_long_codes_may_end_in_zeros() {
     for codes in [
         "1234567890123450",
-        "1234567890123450000 9876543210987654321",
+        "2027000000000000000 2027000000000000001 2027000000000000002",
         "1234567890123450 9876543210987650 1111222233334444",
         "123456789012000 987654321098000",
         "0034567890123450000",
@@ -93,11 +93,34 @@ fn real_long_codes_may_end_in_zeros() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: cut-code-among-whole")]
 fn a_code_that_was_cut_among_whole_ones_is_not_stored() {
     let codes = with_codes("1234567890123450000 9876543210987654321");
-    let people = people(codes, GO_ON);
-    assert_eq!(people[1], "1//Code=9876543210987654321");
+    assert_stops(&codes, "", "choose to skip rounded numbers");
+    assert_eq!(people(codes, GO_ON), ["0/", "1//Code=9876543210987654321"]);
+}
+
+#[test]
+fn a_long_list_may_have_as_many_codes_that_end_in_zeros_as_chance_gives() {
+    let codes = |cut: u64| {
+        let code = |it: u64| 1_000_000_000_000_003 + it * 7_919_007;
+        let all = (0..1_000).map(|it| {
+            if it < cut {
+                code(it) / 10 * 10
+            } else {
+                code(it)
+            }
+        });
+        with_codes(&Vec::from_iter(all.map(|it| it.to_string())).join(" "))
+    };
+    assert_eq!(people(codes(0), "").len(), 1_000);
+    assert_stops(codes(100), "", "choose to skip rounded numbers");
+}
+
+#[test]
+#[should_panic(expected = "open bug: cut-code-among-whole")]
+fn a_code_that_lost_one_digit_among_whole_ones_is_not_stored() {
+    let people = people(with_codes("1234567890123450 9876543210987654"), GO_ON);
+    assert_eq!(people[1], "1//Code=9876543210987654");
     assert_eq!(people[0], "0/", "open bug: cut-code-among-whole");
 }
 

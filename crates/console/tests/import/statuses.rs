@@ -346,10 +346,17 @@ fn tags_are_searched_although_another_column_gives_the_groups() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: one-date-opts-out-all")]
 fn an_answer_that_names_one_date_opts_out_nobody_with_another() {
     let file = "id,Paid until\n1,2024-01-01\n2,2030-06-01\n3,\n";
-    let found = opted_out(file, "opt_out_if=Paid until%3D2024-01-01");
-    assert!(found[0] && !found[2]);
-    assert!(!found[1], "open bug: one-date-opts-out-all");
+    for answer in [
+        "opt_out_if=Paid until%3D2024-01-01",
+        "opt_out_if=Paid until%3Dpaid 3 May 2024",
+        "opt_out_if=Paid until%3D1970-01-01",
+        "opt_out_if=2024-01-01",
+        "send_if=Paid until%3D2024-01-01",
+    ] {
+        assert_stops(file, answer, "names one date");
+    }
+    let found = opted_out(file, "opt_out_if=Paid until%3Da date");
+    assert_eq!(found, [true, true, false]);
 }
