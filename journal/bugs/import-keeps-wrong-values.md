@@ -10,4 +10,4 @@
 
 **Cost.** An older export no longer puts back a value such as `NULL` that has changed since.
 
-**Tests.** `what_she_adds_to_an_export_is_checked_like_any_files_cells`, and the one after it. [Two columns with the same groups](columns-share-groups.md) still go wrong.
+**Tests.** `what_she_adds_to_an_export_is_checked_like_any_files_cells`, and the one after it. [Two columns with the same groups](columns-share-groups.md) were mended later.

@@ -19,6 +19,7 @@ use crate::roster::import;
 use crate::roster::naming::Names;
 use crate::roster::renamings::Renamings;
 use crate::roster::renewals::Renewals;
+use crate::roster::renewed::Renewed;
 use crate::{
     Affected, Answer, Audience, Differing, Error, Regrouping, Result, Upsert, Upserted, tokens,
 };
@@ -106,7 +107,8 @@ impl Imports {
         let (earlier, mut language) = (roster.renamings.clone(), roster.language_to_keep());
         language.follow(renamings, &regrouping.after);
         let renewals = std::mem::take(&mut self.renewals);
-        let outdated = renewals.outdated(roster, renamings);
+        let mut renewed = Renewed::load(&books.store, renamings, &books.outbox.merging)?;
+        let outdated = renewals.outdated(roster, renamings, &mut renewed);
         let is_outdating = outdated != roster.outdated;
         let newly = |field: &str| outdated.since(&roster.outdated, renamings, field);
         differences.note_outdated((&books.store, roster), newly)?;
@@ -132,7 +134,7 @@ impl Imports {
             if is_outdating {
                 store.put(0, &outdated)?;
             }
-            Ok(())
+            renewed.save(store)
         })?;
         let roster = &mut books.roster;
         (roster.renamings, roster.language, roster.outdated) = (all, language, outdated);

@@ -11,6 +11,7 @@ use super::snapshot::{Reader, Snapshot, Taking};
 use super::stored::Stored;
 use super::texts::Readers;
 use crate::error::{Affected, Result};
+use crate::roster::renewed::Renewed;
 use crate::roster::{Roster, rows};
 use crate::store::{Store, unless_damaged};
 
@@ -161,6 +162,7 @@ impl Merges {
         (store, roster): (&Store, &Roster),
         (number, alert): (u32, &Stored),
     ) -> Result<()> {
+        Renewed::end(store, &roster.renamings, alert.merged_fields())?;
         let mut snapshot = self.sources.kept;
         (self.taking).add_to(&mut snapshot, (store, roster.present()))?;
         snapshot.save(store, number, &series::numbers(store, alert)?)

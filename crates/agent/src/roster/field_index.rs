@@ -6,6 +6,7 @@ use indexmap::IndexMap;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
+use super::copies::copied;
 use super::person::Person;
 use super::roles::Roles;
 use crate::names::{group_key, value_key};
@@ -74,7 +75,11 @@ pub(super) fn values<'a>(roles: &Roles, person: &'a Person, field: &str) -> Vec<
         |value: &'a str| Some((value_key(value), value.trim())).filter(|it| !it.0.is_empty());
     let mut spellings = person.fields.iter().filter(|it| group_key(it.0) == field);
     match spellings.find_map(|(_, value)| keyed(value)) {
-        Some(own) => vec![own],
+        Some(own) if !roles.is_shared(field) => vec![own],
+        Some(own) => match Vec::from_iter(copied(person, field).filter_map(keyed)) {
+            several if several.len() > 1 => several,
+            _ => vec![own],
+        },
         None => (roles.view(person, field).into_iter().flatten())
             .filter_map(keyed)
             .collect(),

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::copies::{copied, set_copy};
 use super::field_index::values;
 use super::person::Person;
 use super::roles::{Roles, field};
@@ -170,6 +171,15 @@ impl Renamings {
             Some(new) if kept.contains(&group_key(name)) => new.clone(),
             _ => name.clone(),
         };
+        for (key, _) in roles.copying() {
+            let hers = Vec::from_iter(copied(after, key).map(String::from));
+            // One group that she had as a value is renamed below, like any value.
+            let is_value = hers.len() == 1 && !field(before, key).is_empty();
+            let new = BTreeSet::from_iter(hers.iter().map(renamed));
+            if !is_value && !new.iter().eq(&hers) {
+                set_copy(after, key, new.iter().map(String::as_str));
+            }
+        }
         after.groups = after.groups.iter().map(renamed).collect();
         self.move_fields(before, after)?;
         for (name, value) in &mut after.fields {

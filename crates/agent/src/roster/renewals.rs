@@ -9,6 +9,7 @@ use super::index::Roster;
 use super::outdated::Outdated;
 use super::person::{Listed, Person};
 use super::renamings::Renamings;
+use super::renewed::{Renewal, Renewed};
 use super::uid::Uid;
 use crate::names::group_key;
 
@@ -25,10 +26,12 @@ pub struct Renewals {
     is_export: bool,
 }
 
-/// Each set has only people who had a value.
+/// Each set but `given` has only people who had a value.
 #[derive(Default)]
 struct Column {
     heading: String,
+    /// All who have a value in the list.
+    given: RoaringBitmap,
     changed: RoaringBitmap,
     repeated: RoaringBitmap,
     /// Their cell holds a spreadsheet's fault.
@@ -50,15 +53,37 @@ impl Renewals {
     }
 
     /// What is outdated once the list has been committed with these renamings. `roster` is from before that.
-    pub(crate) fn outdated(&self, roster: &Roster, renamings: &Renamings) -> Outdated {
+    pub(crate) fn outdated(
+        &self,
+        roster: &Roster,
+        renamings: &Renamings,
+        renewed: &mut Renewed,
+    ) -> Outdated {
         let mut all = roster.outdated.under(renamings);
         for column in &self.columns {
-            let people = all.entry(group_key(&column.heading)).or_default();
+            let key = group_key(&column.heading);
+            let people = all.entry(key.clone()).or_default();
             *people -= &column.changed;
             if !self.is_export {
                 *people -= &column.repeated;
             }
-            *people |= column.left_behind(roster);
+            let earlier = renewed.fields.remove(&key);
+            let mut renewal = earlier.filter(|it| it.among(&column.changed).is_empty());
+            let left = column.left_behind(roster);
+            *people |= &left
+                - renewal
+                    .as_ref()
+                    .map(|it| it.among(&left))
+                    .unwrap_or_default();
+            if column.changed.len() > column.repeated.len() {
+                let begun = renewal.get_or_insert_with(|| Renewal {
+                    given: RoaringBitmap::new(),
+                    first_newcomer: roster.end(),
+                });
+                begun.given |= &column.given;
+                begun.given.optimize();
+            }
+            renewed.fields.extend(renewal.map(|it| (key, it)));
         }
         all.retain(|_, people| !people.is_empty());
         Outdated(all)
@@ -70,6 +95,11 @@ impl Renewals {
         let Some(Uid { number, .. }) = Uid::parse(&known.uid) else {
             return;
         };
+        for column in &mut self.columns {
+            if row.is_some_and(|it| it.0.fields.contains_key(&column.heading)) {
+                column.given.insert(number);
+            }
+        }
         for (name, old) in (known.person.fields.iter()).filter(|it| !it.1.trim().is_empty()) {
             if !self.places.contains_key(name) {
                 let key = group_key(by.renamings.field(name).unwrap_or(name));

@@ -79,6 +79,14 @@ impl Roles {
         })
     }
 
+    /// Those of them that may keep [copies](super::copies).
+    pub(super) fn copying(&self) -> impl Iterator<Item = (&str, &BTreeSet<String>)> {
+        self.headings.iter().filter_map(|it| match &it.meaning {
+            Meaning::Groups(given) if it.is_field => Some((it.key.as_str(), given)),
+            _ => None,
+        })
+    }
+
     /// Forgets what this heading meant, and notes any meaning that it has now.
     pub fn set(&mut self, heading: &str, meaning: Option<Meaning>, is_field: bool) {
         let (key, all) = (group_key(heading), &mut self.headings);
@@ -130,10 +138,11 @@ impl Roles {
         let heading = self.headings.iter().find(|it| it.key == key)?;
         // Groups that were made by hand are the organizer's labels, which only "Groups" may show.
         let takes_free = key == "groups";
-        let is_under = |group: &&String| {
-            let group = group_key(group);
+        let is_under = |name: &&String| {
+            let group = group_key(name);
             let is_free = || !self.headings.iter().any(|it| gave(it, &group));
-            gave(heading, &group) || (takes_free && is_free())
+            (gave(heading, &group) && !self.is_held_elsewhere(person, key, name))
+                || (takes_free && is_free())
         };
         match heading.meaning {
             Meaning::Id | Meaning::Name if heading.needs_copy() => None,
@@ -284,6 +293,7 @@ impl Roles {
         }
         after.fields = fields;
         self.forget_move(before, after);
+        self.settle_copies(before, after);
         Ok(())
     }
 

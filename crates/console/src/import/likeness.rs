@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use lantern_agent::{Listed, Person, Stage, contact_key, is_within, name_key};
+use lantern_agent::{Listed, Person, Stage, contact_key, group_key, is_within, name_key};
 
 use super::layout::Layout;
 use super::list::field_key;
@@ -89,6 +89,11 @@ impl List {
         (self.other_name(before, entry, after)).or_else(|| self.other_marks(before, after))
     }
 
+    /// Her fields, but for copies of her groups.
+    fn details<'a>(&self, person: &'a Person) -> impl Iterator<Item = (&'a String, &'a String)> {
+        (person.fields.iter()).filter(|it| !self.roles.is_shared(&group_key(it.0)))
+    }
+
     /// A field with new words that may be her name, or the part of it that the roster's lacks.
     fn other_name(&self, before: &Person, entry: &Entry, after: &Person) -> Option<[String; 2]> {
         // With no name to compare, any column of words may be the one that says who she is.
@@ -96,7 +101,7 @@ impl List {
         let is_partial = self.layout.has_name_parts && self.layout.names.len() == 1;
         let is_compared = (!entry.person.name.is_empty() && !is_partial)
             || entry.person.fields.values().any(is_her_name);
-        after.fields.iter().find_map(|(heading, new)| {
+        self.details(after).find_map(|(heading, new)| {
             let old = before.fields.get(heading).filter(|it| !it.is_empty());
             let was_known = *new == after.id
                 || is_within(new, &before.name)
@@ -116,7 +121,7 @@ impl List {
 
     /// Two things that tell people apart, if both have changed. Any one of them can by itself.
     fn other_marks(&self, before: &Person, after: &Person) -> Option<[String; 2]> {
-        let mut changed = after.fields.iter().filter_map(|(heading, new)| {
+        let mut changed = self.details(after).filter_map(|(heading, new)| {
             let old = before.fields.get(heading).filter(|it| *it != new)?;
             let ((was, old_key), (is, new_key)) = (mark(old)?, mark(new)?);
             let column = self.columns.get(&field_key(&self.layout, heading))?;

@@ -15,6 +15,7 @@ use super::layout::Layout;
 use super::likeness::Contents;
 use super::options::Choices;
 use super::rows::{Aside, Survey};
+use super::shared_groups::SharedGroups;
 use super::statuses::{self, Statuses};
 use super::table::{Row, Table};
 use super::{Doubt, Error, MAX_GROUPS, Options, Report, cell, form, headings, quote};
@@ -30,8 +31,9 @@ pub struct List {
     pub(super) roles: Roles,
     /// The columns that replace a field, by [`field_key`]. That of the id, say, leaves none.
     pub(super) columns: HashMap<String, usize>,
-    /// The columns of the id, the name or groups that are kept as fields too.
+    /// The columns of the id or the name that are kept as fields too.
     pub(super) copied: Vec<usize>,
+    pub(super) shared: SharedGroups,
     pub(super) contents: Contents,
     cut_codes: CutCodes,
     edits: Arc<Edits>,
@@ -85,6 +87,7 @@ impl List {
         let is_detail = headings::is_detail(&layout.columns[layout.id].heading);
         let mut list = Self {
             copied: Vec::from_iter(is_detail.then_some(layout.id)),
+            shared: SharedGroups::default(),
             columns: columns(&layout),
             contents: Contents::of(&table, &layout),
             cut_codes: CutCodes::of(&table, &layout),
@@ -120,6 +123,9 @@ impl List {
                 }
             });
             super::movers::note_headings(&mut list, roles, &known);
+            let mut noted = std::mem::take(&mut list.roles);
+            list.shared = SharedGroups::find(&list, &list.index.groups, roles, &mut noted);
+            list.roles = noted;
         }
         for entry in list.entries() {
             let person = match entry {
@@ -189,15 +195,6 @@ impl List {
 
     pub(super) fn spellings(&self) -> &Spellings {
         &self.index.spellings
-    }
-
-    /// Whether another column gives one of its groups too, as "Block" and "Floor" may both give "1".
-    /// Her groups then do not say what she had under each.
-    pub(super) fn shares_a_group(&self, column: usize) -> bool {
-        let (all, heading) = (&self.index.groups, &self.layout.columns[column].heading);
-        let mut others = all.iter().filter(|it| *it.0 != column);
-        let given = all.get(&column).filter(|_| !headings::is_groups(heading));
-        given.is_some_and(|given| others.any(|it| !it.1.is_disjoint(given)))
     }
 
     pub(super) fn note_with(&self, id: &str) -> Option<u32> {

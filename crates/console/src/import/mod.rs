@@ -38,6 +38,7 @@ mod report;
 mod roster;
 mod routes;
 mod rows;
+mod shared_groups;
 mod statuses;
 mod table;
 mod update;

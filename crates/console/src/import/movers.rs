@@ -18,6 +18,8 @@ struct Doubted<'a> {
     rivals: Option<BTreeSet<&'a String>>,
     /// She has yet to say that it adds to the groups which were there before it.
     may_move: bool,
+    /// The groups of the earlier headings that it may be another name for, if that is still to be seen.
+    alike: BTreeSet<&'a String>,
     /// Those that the file's columns speak of.
     beside: Vec<&'a BTreeSet<String>>,
 }
@@ -57,7 +59,11 @@ impl<'a> Movers<'a> {
             let own = given(&list.roles, heading)?;
             let rivals = (list.roles.of_groups())
                 .filter(|(key, theirs)| !headings::is_groups(key) && !theirs.is_disjoint(own));
+            let alike = (list.shared.in_doubt.iter())
+                .filter(|it| list.layout.columns[it.0].heading == heading)
+                .filter_map(|it| given(&list.roles, &it.1));
             Some(Doubted {
+                alike: alike.flatten().collect(),
                 heading,
                 given: own,
                 rivals: given(earlier, heading).map(|_| rivals.flat_map(|it| it.1).collect()),
@@ -68,7 +74,8 @@ impl<'a> Movers<'a> {
         Self(doubted.collect())
     }
 
-    /// Fails if she gains a group, and stays in one that it may be meant to replace.
+    /// Fails if she gains a group, and stays in one that it may be meant to replace. It also fails if a column
+    /// that may be an earlier one renamed says something else of her.
     pub fn check(&self, before: &Person, after: &Person) -> Result<(), Error> {
         for column in &self.0 {
             let mut gained = after.groups.difference(&before.groups);
@@ -82,6 +89,17 @@ impl<'a> Movers<'a> {
                 return Err(Error::Ambiguous(format!(
                     "the column {heading} puts {id} in {new}, which may be as well as {old} or \
                      instead; choose to keep groups or to replace groups"
+                )));
+            }
+            let mut changed = before.groups.symmetric_difference(&after.groups);
+            if !before.id.is_empty()
+                && !column.alike.is_empty()
+                && let Some(group) = changed.find(|it| column.alike.contains(&group_key(it)))
+            {
+                let [heading, id, group] = [column.heading, &after.id, group].map(quote);
+                return Err(Error::Ambiguous(format!(
+                    "the column {heading} has the groups of an earlier column, but differs about {id} \
+                     and {group}, which may be as well or instead; choose to keep groups or to replace groups"
                 )));
             }
         }

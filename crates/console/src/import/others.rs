@@ -29,10 +29,9 @@ impl List {
             let is_strange = heading.meaning == Meaning::Id
                 && !headings::is_plain_id(&heading.key)
                 && earlier.find(&heading.key) != Some(&heading);
-            if self.shares_a_group(index) {
-                self.copied.push(index);
-                shared.push(heading);
-            } else if is_strange || fields.contains(&heading.key) || self.ends(earlier, index) {
+            let may_differ =
+                is_strange || fields.contains(&heading.key) || self.ends(earlier, index);
+            if may_differ && !self.shared.copied.contains(&index) {
                 open.push((index, heading, is_strange));
             }
         }

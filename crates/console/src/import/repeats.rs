@@ -41,26 +41,38 @@ impl List {
             }
             entry.opted_out = opted_out;
         }
-        if let Some(winner) = winner.filter(|_| hers.len() > 1) {
-            if winner == Repeats::Last {
-                hers.reverse();
-            }
-            entry.person.groups = self.winning_groups(&hers, disagree);
+        if winner == Some(Repeats::Last) {
+            hers.reverse();
+        }
+        if winner.is_some() && hers.len() > 1 {
+            let columns = self.layout.with_role(Role::Groups);
+            let given = columns.flat_map(|it| self.winning_groups(&hers, it, disagree));
+            entry.person.groups = self.all_groups(given, self.spellings());
+        }
+        for &column in &self.shared.copied {
+            let groups = self.winning_groups(&hers, column, disagree);
+            let groups = BTreeSet::from_iter(groups.map(|it| self.spellings().of(&it)));
+            let (name, copy) = (&self.layout.field_names[column], Vec::from_iter(groups));
+            (entry.person.fields)
+                .extend((!copy.is_empty()).then(|| (name.clone(), copy.join(", "))));
         }
         entry.opted_out = entry.opted_out || self.opts_out(&entry.person);
         Ok(entry)
     }
 
-    /// Each column's are those of the first row that has any. But rows that differ only under
+    /// Where a row wins, a column's are those of the first row that has any. But rows that differ only under
     /// "Groups" or the like are a list of her groups.
-    fn winning_groups(&self, rows: &[Row], disagree: bool) -> BTreeSet<String> {
-        let given = self.layout.with_role(Role::Groups).flat_map(|column| {
-            let adds_up = !disagree && headings::is_groups(&self.layout.columns[column].heading);
-            let cells = rows.iter().map(move |row| self.groups_in(*row, column));
-            let filled = cells.filter(|it| !it.is_empty());
-            filled.take(if adds_up { rows.len() } else { 1 }).flatten()
-        });
-        self.all_groups(given, self.spellings())
+    fn winning_groups(
+        &self,
+        rows: &[Row],
+        column: usize,
+        disagree: bool,
+    ) -> impl Iterator<Item = String> {
+        let adds_up = self.options.repeats.is_none()
+            || (!disagree && headings::is_groups(&self.layout.columns[column].heading));
+        let cells = rows.iter().map(move |row| self.groups_in(*row, column));
+        let filled = cells.filter(|it| !it.is_empty());
+        filled.take(if adds_up { rows.len() } else { 1 }).flatten()
     }
 }
 

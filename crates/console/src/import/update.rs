@@ -1,6 +1,8 @@
 //! What a row makes of someone who is on the roster already.
 
-use lantern_agent::{Meaning, Person, group_key, is_within};
+use std::collections::BTreeSet;
+
+use lantern_agent::{Person, group_key, is_within};
 
 use super::list::field_key;
 use super::{Entry, Error, List, Role, cell, headings};
@@ -52,6 +54,12 @@ impl List {
         if !is_kept {
             after.name.clone_from(&person.name);
         }
+        // A copy that another file left has only its heading's key for a name.
+        for column in self.shared.copied.iter().filter(|it| is_read(**it)) {
+            after
+                .fields
+                .remove(&group_key(&layout.field_names[*column]));
+        }
         let mut added = person.fields.clone();
         after.fields.retain(|field, value| {
             let Some(column) = self.columns.get(&field_key(layout, field)) else {
@@ -66,18 +74,7 @@ impl List {
             was_blank || !value.is_empty()
         });
         after.fields.extend(added);
-        if !self.options.keep_groups {
-            let (read, unread): (Vec<_>, Vec<_>) =
-                layout.with_role(Role::Groups).partition(|it| is_read(*it));
-            let has_all = unread.is_empty() && read.iter().any(|it| self.has_all_groups(*it));
-            let gave = |columns: &[usize], group: &str| {
-                columns.iter().any(|it| self.has_given(*it, group))
-            };
-            after
-                .groups
-                .retain(|it| gave(&unread, it) || !(has_all || gave(&read, it)));
-        }
-        after.groups.extend(person.groups.iter().cloned());
+        self.regroup(before, entry, &mut after);
         if after != *before {
             let is_name_given = !is_kept && !layout.is_export;
             self.settle(before, &mut after, is_name_given)?;
@@ -85,15 +82,53 @@ impl List {
         Ok(after)
     }
 
+    /// Each column that is read replaces the groups that she has by it, and none that she has by another.
+    fn regroup(&self, before: &Person, entry: &Entry, after: &mut Person) {
+        let (layout, roles) = (&self.layout, &self.roles);
+        let key = |column: usize| group_key(&layout.columns[column].heading);
+        let (unread, read): (Vec<_>, Vec<_>) =
+            (layout.with_role(Role::Groups)).partition(|it| entry.unread.contains(it));
+        if !self.options.keep_groups {
+            let has_all = unread.is_empty() && read.iter().any(|it| self.has_all_groups(*it));
+            let held = Vec::from_iter(unread.iter().flat_map(|it| self.given_by(before, *it)));
+            after.groups.retain(|it| !has_all || held.contains(&&**it));
+            for &column in read.iter().filter(|_| !has_all) {
+                for group in self.given_by(before, column) {
+                    if !held.contains(&group)
+                        && !roles.is_held_elsewhere(after, &key(column), group)
+                    {
+                        after.groups.remove(group);
+                    }
+                }
+            }
+        }
+        after.groups.extend(entry.person.groups.iter().cloned());
+        for &column in (self.shared.copied.iter()).filter(|_| self.options.keep_groups) {
+            let key = key(column);
+            let mut hers = roles.groups_under(before, &key);
+            hers.extend(roles.groups_under(&entry.person, &key));
+            let copy = Vec::from_iter(hers).join(", ");
+            match after.fields.iter_mut().find(|it| group_key(it.0) == key) {
+                _ if copy.is_empty() => {}
+                Some((_, own)) => *own = copy,
+                None => drop(
+                    after
+                        .fields
+                        .insert(layout.field_names[column].clone(), copy),
+                ),
+            }
+        }
+        roles.keep_values(before, after, |it| read.iter().any(|read| key(*read) == it));
+    }
+
     /// "Groups" and the like have all of hers. Any other column speaks only of those that it has given.
-    fn has_all_groups(&self, column: usize) -> bool {
+    pub(super) fn has_all_groups(&self, column: usize) -> bool {
         self.options.replace_groups || headings::is_groups(&self.layout.columns[column].heading)
     }
 
-    fn has_given(&self, column: usize, group: &str) -> bool {
-        let heading = &self.layout.columns[column].heading;
-        let meaning = self.roles.find(heading).map(|it| &it.meaning);
-        matches!(meaning, Some(Meaning::Groups(given)) if given.contains(&group_key(group)))
+    fn given_by<'a>(&self, person: &'a Person, column: usize) -> BTreeSet<&'a str> {
+        let key = group_key(&self.layout.columns[column].heading);
+        self.roles.groups_under(person, &key)
     }
 
     fn settle(

@@ -1,6 +1,7 @@
 //! Importing a roster. The quick cases are in `processes/console` and in the console's own tests.
 
 mod decisions;
+mod shared_groups;
 mod slips;
 mod statuses;
 mod tenants;

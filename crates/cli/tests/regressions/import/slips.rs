@@ -78,8 +78,7 @@ fn a_field_and_a_value_can_be_renamed_to_another_spelling() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: second-sheet-outdates-first")]
-fn codes_that_come_in_two_sheets_are_all_new() {
+fn codes_that_come_in_two_sheets_are_all_new_until_they_are_used_or_replaced() {
     let her = Organizer::start();
     let import = |ids: &[u32], vote: &str| {
         let rows = ids.iter().map(|id| format!("{id},{vote}-{id}\n"));
@@ -95,7 +94,15 @@ fn codes_that_come_in_two_sheets_are_all_new() {
     import(&[1, 2, 3], "LAST");
     her.enrol("1");
     assert!(!is_refused());
-    import(&[1], "NEXT");
+    import(&[1, 4], "NEXT");
+    her.enrol("4");
     import(&[2, 3], "NEXT");
-    assert!(!is_refused(), "open bug: second-sheet-outdates-first");
+    assert!(!is_refused());
+    import(&[1], "USED");
+    assert!(!is_refused());
+    import(&[2, 3, 4], "LATER");
+    assert!(is_refused());
+    import(&[1], "LATER");
+    import(&[2, 3, 4], "REISSUED");
+    assert!(is_refused());
 }

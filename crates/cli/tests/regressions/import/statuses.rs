@@ -247,30 +247,3 @@ fn an_error_in_one_column_of_groups_keeps_only_that_columns_groups() {
     let groups = |id| Vec::from_iter(her.person(id).person.groups);
     assert_eq!([groups("1"), groups("2")], [vec!["Oak", "Rent"], vec![]]);
 }
-
-#[test]
-#[should_panic(expected = "open bug: columns-share-groups")]
-fn a_blank_takes_no_value_from_another_column_of_the_same_groups() {
-    let her = Organizer::start();
-    let list = "ID,Name,Block,Helps\n1,Ana,Oak,Elm\n2,Cy,,Oak\n3,Di,Elm,Oak\n";
-    her.import(list, "--groups Block --groups Helps").unwrap();
-    ["1", "2", "3"].into_iter().for_each(|it| her.enrol(it));
-    let said = her.run("send --all --only Block=Oak --yes Hello");
-    assert!(
-        said.contains("for 1 person"),
-        "open bug: columns-share-groups"
-    );
-}
-
-#[test]
-fn a_sheet_of_newcomers_takes_nobodys_block_away() {
-    let her = Organizer::start();
-    her.import("ID,Name,Block\n1,Ana,Elm\n", "--groups Block")
-        .unwrap();
-    let newcomers = "ID,Name,Block,Helps\n2,Bo,Elm,Oak\n3,Cy,Oak,Elm\n";
-    her.import(newcomers, "--groups Block --groups Helps")
-        .unwrap();
-    ["1", "2"].into_iter().for_each(|it| her.enrol(it));
-    let said = her.run("send --all --only Block=Elm --yes Hello");
-    assert!(said.contains("for 2 people"), "{said}");
-}

@@ -1,0 +1,118 @@
+//! Two columns that give the same groups: where she lives, and where she helps.
+
+use crate::support::organizer::{Organizer, org};
+
+const BOTH: &str = "--groups Block --groups Helps";
+const SECOND: &str = "--groups Helps --keep-groups";
+
+fn with(list: &str, options: &str) -> Organizer {
+    let her = Organizer::start();
+    her.import(list, options).unwrap();
+    her
+}
+
+/// Her groups, and what an alert merges for each heading. A dash is no value.
+fn details(her: &Organizer, id: &str) -> String {
+    let person = her.person(id);
+    if person.stage != lantern_agent::Stage::Enrolled {
+        her.enrol(id);
+    }
+    let merged = ["Block", "Helps"].map(|heading| {
+        let line = format!("send --to {id} --merge --preview <{{{{{heading}}}}}>");
+        let said = org(&her.root, &line).output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        let value = said.rsplit_once('<').and_then(|it| it.1.split_once('>'));
+        let value = value
+            .map(|it| it.0)
+            .filter(|it| !it.is_empty() && !it.contains('{'));
+        value.unwrap_or("-").to_owned()
+    });
+    let groups = Vec::from_iter(person.person.groups).join("+");
+    format!("{groups}: {}", merged.join(" / "))
+}
+
+#[track_caller]
+fn assert_reaches(her: &Organizer, only: &str, count: &str) {
+    let said = her.run(&format!("send --all --only {only} --yes Hello"));
+    assert!(said.contains(&format!("for {count}")), "{said}");
+}
+
+#[test]
+fn a_blank_takes_no_value_from_another_column_of_the_same_groups() {
+    let list = "ID,Name,Block,Helps\n1,Ana,Oak,Elm\n2,Cy,,Oak\n3,Di,Elm,Oak;Ash\n";
+    let her = with(list, BOTH);
+    assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
+    assert_eq!(details(&her, "2"), "Oak: - / Oak");
+    assert_eq!(details(&her, "3"), "Ash+Elm+Oak: Elm / Ash, Oak");
+    assert_reaches(&her, "Block=Oak", "1 person");
+    assert_reaches(&her, "Helps=Oak", "2 people");
+    her.run("rename group Oak Yew");
+    assert_eq!(details(&her, "2"), "Yew: - / Yew");
+    assert_eq!(details(&her, "3"), "Ash+Elm+Yew: Elm / Ash, Yew");
+}
+
+#[test]
+fn a_sheet_of_newcomers_takes_nobodys_block_away() {
+    let her = with("ID,Name,Block\n1,Ana,Elm\n", "--groups Block");
+    let newcomers = "ID,Name,Block,Helps\n2,Bo,Elm,Oak\n3,Cy,Oak,Elm\n";
+    her.import(newcomers, BOTH).unwrap();
+    her.run("add 4 --group Elm");
+    assert_eq!(details(&her, "1"), "Elm: Elm / -");
+    assert_eq!(details(&her, "4"), "Elm: Elm / -");
+    her.enrol("2");
+    assert_reaches(&her, "Block=Elm", "3 people");
+}
+
+#[test]
+fn an_error_keeps_only_what_she_had_under_its_own_heading() {
+    let list = |rows: &str| format!("ID,Name,Block,Helps\n{rows}");
+    let her = with(&list("1,Ana,Elm,\n2,Bo,Elm,Elm\n3,Di,Oak,Elm\n"), BOTH);
+    let moved = list("1,Ana,Oak,#N/A\n2,Bo,Oak,#N/A\n3,Di,Oak,Elm\n");
+    her.import(&moved, "").unwrap();
+    assert_eq!(details(&her, "1"), "Oak: Oak / -");
+    assert_eq!(details(&her, "2"), "Elm+Oak: Oak / Elm");
+}
+
+#[test]
+fn each_of_two_sheets_changes_only_its_own_column() {
+    let blocks = "ID,Name,Block\n1,Ana,Elm\n2,Bo,Oak\n3,Di,Elm\n4,Ed,Oak\n";
+    let her = with(blocks, "--groups Block");
+    let helpers = "ID,Name,Helps\n2,Bo,Elm\n3,Di,Elm\n4,Ed,Oak\n";
+    let question = her.import(helpers, "--groups Helps").unwrap_err();
+    assert!(question.contains("keep groups"), "{question}");
+    her.import(helpers, SECOND).unwrap();
+    for _ in 0..2 {
+        assert_eq!(details(&her, "1"), "Elm: Elm / -");
+        assert_eq!(details(&her, "2"), "Elm+Oak: Oak / Elm");
+        assert_eq!(details(&her, "3"), "Elm: Elm / Elm");
+        her.import(blocks, "").unwrap();
+    }
+    her.import("ID,Name,Helps\n2,Bo,\n3,Di,Oak\n", "").unwrap();
+    her.import("ID,Name,Block\n4,Ed,Elm\n", "").unwrap();
+    assert_eq!(details(&her, "2"), "Oak: Oak / -");
+    assert_eq!(details(&her, "3"), "Elm+Oak: Elm / Oak");
+    assert_eq!(details(&her, "4"), "Elm+Oak: Elm / Oak");
+}
+
+#[test]
+fn a_column_that_only_has_a_new_heading_asks_nothing_and_goes_on_moving_people() {
+    let her = with("ID,Name,Block\n1,Ana,Elm\n2,Bo,Oak\n", "--groups Block");
+    let list = |block: &str| format!("ID,Name,Building\n1,Ana,{block}\n2,Bo,Oak\n");
+    her.import(&list("Elm"), "--groups Building").unwrap();
+    her.import(&list("Oak"), "").unwrap();
+    assert_eq!(details(&her, "1"), "Oak: Oak / -");
+}
+
+#[test]
+fn edits_by_hand_keep_groups_and_copies_in_step() {
+    let list = "ID,Name,Block,Helps\n1,Ana,Oak,Elm\n2,Bo,Elm,Ash\n3,Cy,Ash,\n";
+    let her = with(list, BOTH);
+    her.run("add 1 --leave Oak --group Ash");
+    her.run("add 2 --field Block=Oak");
+    her.run("add 3 --field Helps=Ash");
+    assert_eq!(details(&her, "1"), "Ash+Elm: Ash / Elm");
+    assert_eq!(details(&her, "2"), "Ash+Oak: Oak / Ash");
+    assert_eq!(details(&her, "3"), "Ash: Ash / Ash");
+    her.run("add 1 --leave Elm");
+    assert_eq!(details(&her, "1"), "Ash: Ash / -");
+}
