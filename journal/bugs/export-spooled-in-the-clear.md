@@ -8,6 +8,6 @@
 
 **Fix.** The workbook is written in one pass, into a file that is encrypted under a key which only memory has. The library can keep rows only in memory or in a plain file, so the agent now writes the few parts of a workbook of texts itself. Streaming it to the caller was rejected, since a slow reader would hold up imports and a late failure could not be answered.
 
-**Cost.** About 130 lines in place of the library.
+**Cost.** About 130 lines in place of the library. In one run each, an export of 600,000 people took 10.3 s of processor time against 13.0 s, and was 4% larger.
 
 **Test.** `the_file_that_an_export_waits_in_shows_no_link`.

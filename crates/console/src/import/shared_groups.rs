@@ -48,7 +48,8 @@ impl SharedGroups {
                     is_shared |= is_beside && !headings::is_groups(key);
                     continue;
                 }
-                if !is_beside && !(earlier.is_shared(key) && earlier.is_shared(other)) {
+                let was_second = earlier.is_shared(key) && earlier.is_shared(other);
+                if !is_beside && !was_second {
                     // A column that has all her groups leaves the other nothing of its own.
                     if !gave.is_disjoint(theirs) || list.has_all_groups(*column) {
                         continue;
