@@ -20,4 +20,11 @@ A second sheet looks just like the first under a new heading, and copies would t
 
 **Cost.** That question. A second column whose first sheet agrees about everyone is taken for the first unless she keeps groups. Two such sheets that 0.8.0 imported stay confused until one sheet has both columns, since the store does not say which gave what.
 
+With 600,000 rows, in a development build that ran beside the unchanged one, processor time changed as follows.
+
+| List | First import | The same again |
+| --- | --- | --- |
+| No shared groups, two runs | 0.98 and 0.93 times | 1.09 times, and 0.99 once a needless pass was removed |
+| Two columns of the same groups, one run | 1.04 times | 1.33 times, or 58 s against 44 s |
+
 **Tests.** `crates/cli/tests/regressions/import/shared_groups.rs`.
