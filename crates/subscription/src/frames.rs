@@ -313,6 +313,15 @@ impl Frame for Request {
 }
 
 impl Frame for Reply {
+    fn body_bytes(&self) -> usize {
+        // For the other fields of an answer, with its certificate.
+        const REST_BYTES: usize = 508;
+        match self {
+            Self::Vouched(it) => REST_BYTES + it.shared.len() + it.own.len(),
+            _ => REST_BYTES,
+        }
+    }
+
     fn put(&self, out: &mut Vec<u8>) -> u8 {
         match self {
             Self::Keys { held, keys } => wire::put!(out, 1, held, keys),

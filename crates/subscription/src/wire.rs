@@ -31,9 +31,13 @@ pub trait Frame: Sized {
         out[start..][..HEAD_BYTES].copy_from_slice(&[kind, high, middle, low]);
     }
 
+    /// A guess at the body's length, so that a long one is not moved while it is written.
+    fn body_bytes(&self) -> usize {
+        124
+    }
+
     fn encode(&self) -> Vec<u8> {
-        // Room for a pushed answer, which nearly every frame is.
-        let mut out = Vec::with_capacity(512);
+        let mut out = Vec::with_capacity(HEAD_BYTES + self.body_bytes());
         self.append_to(&mut out);
         out
     }

@@ -144,8 +144,8 @@ impl Adding {
 
     /// The pages that all have answered, in their shortest form.
     pub fn take(&mut self, sharing: SharingNumber, is_pushed: bool) -> Vec<Reply> {
-        let mut replies = Vec::new();
         let whole = self.pieces.partition_point(|it| it.end <= self.whole_to());
+        let mut replies = Vec::with_capacity(whole);
         for piece in self.pieces.drain(..whole) {
             self.next = piece.end;
             match (piece.facts.as_ref().map(|it| &it.about), piece.voucher) {

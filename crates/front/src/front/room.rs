@@ -72,6 +72,12 @@ impl Front {
         fits
     }
 
+    /// Another piece of an `Ask` has come after a while. A tick shows the phone that it moves.
+    pub fn handle_slow_upload(&mut self, id: PhoneId, replica: &impl Replica) {
+        let tick = (self.phones.get(&id)).and_then(|it| self.tick(it.bucket, replica));
+        tick.into_iter().for_each(|it| self.reply(id, it));
+    }
+
     pub(super) fn end_upload(&mut self, id: PhoneId) {
         if let Some(phone) = self.phones.get_mut(&id).filter(|it| it.uploading > 0) {
             (self.uploading).subtract(phone.network, std::mem::take(&mut phone.uploading));

@@ -110,7 +110,7 @@ pub(super) fn admit(desk: &Desk, headers: &HeaderMap) -> Result<Fellow, Refusal>
 pub(super) async fn accept(
     desk: Arc<Desk>,
     partner: Fellow,
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
 ) -> io::Result<()> {
     switch(&mut stream).await?;
     be_front(desk, partner, stream).await
@@ -191,7 +191,7 @@ async fn be_front(
         lends,
         vouches,
     }: Fellow,
-    stream: impl AsyncRead + AsyncWrite,
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
 ) -> io::Result<()> {
     let outbox = outbox_to(&desk, partner);
     desk.front(|front, now| {
@@ -230,7 +230,7 @@ async fn be_front(
 async fn be_partner(
     desk: Arc<Desk>,
     front: RelayId,
-    stream: impl AsyncRead + AsyncWrite,
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
 ) -> io::Result<()> {
     let outbox = outbox_to(&desk, front);
     desk.partner(|partner, now| {
@@ -262,7 +262,7 @@ fn outbox_to(desk: &Desk, relay: RelayId) -> Arc<Outbox> {
 }
 
 async fn carry<T: Frame>(
-    stream: impl AsyncRead + AsyncWrite,
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
     (outbox, taken): (&Outbox, impl Fn(usize)),
     handle: impl Fn(Vec<T>),
 ) -> io::Result<()> {
@@ -280,8 +280,9 @@ async fn carry<T: Frame>(
             tokio::task::yield_now().await;
         }
     };
+    let writer = outbox.writer(writing);
     tokio::select! {
-        ended = outbox.write_to(writing, taken) => ended,
+        ended = writer.run(taken) => ended,
         ended = listen => ended,
     }
 }

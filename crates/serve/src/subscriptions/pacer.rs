@@ -78,6 +78,7 @@ impl Pacer {
         for (rank, outbox, bytes) in frames {
             if outbox.peer == Peer::Itself {
                 outbox.push(bytes, false);
+                outbox.send();
                 continue;
             }
             let state = state.get_or_insert_with(|| self.state.lock());
@@ -132,14 +133,16 @@ impl Pacer {
             let now_us = shared.uplink.now_us() as f64;
             let byte_us = (shared.uplink_kbit())
                 .map_or(0.0, |kbit| 8000.0 / (UPLINK_PART * kbit.max(1) as f64));
-            let (due, wire_bytes) = link.take(&mut self.state.lock(), now_us, byte_us);
+            let (mut due, wire_bytes) = link.take(&mut self.state.lock(), now_us, byte_us);
             let mesh_bytes = shared.uplink.make_way_for_subscriptions(wire_bytes);
             let before = std::mem::replace(&mut newest_bytes, shared.uplink.newest_bytes());
             link.make_way(mesh_bytes, (newest_bytes - before) as usize);
             self.has_room.notify_all();
-            for (rank, outbox, bytes) in due {
-                outbox.push(bytes, rank >= Rank::Question);
+            // All of a peer's frames share a write.
+            for (rank, outbox, bytes) in &mut due {
+                outbox.push(std::mem::take(bytes), *rank >= Rank::Question);
             }
+            due.into_iter().for_each(|(_, outbox, _)| outbox.send());
         }
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use lantern_feed::Network;
 use lantern_front::{PhoneId, limits};
 use lantern_protocol::Bucket;
@@ -12,16 +13,20 @@ use lantern_subscription::frames::{ASK_KIND, Request, SharingNumber};
 use lantern_subscription::wire::{Frame, HEAD_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::server::TlsStream;
 
 use super::desk::Desk;
-use super::outbox::{Outbox, Peer, read_frame, read_head, switch, switching};
+use super::outbox::{Outbox, Peer, Sink, read_frame, read_head, switch, switching};
 use crate::admission::Place;
 use crate::browser::WebSocket;
 use crate::shared::{IDLE_LIMIT, OWN_BYTES};
 
 const GOODBYE_LIMIT: Duration = Duration::from_secs(1);
+/// A question may take any time to come, as long as each piece of this length takes less than [`IDLE_LIMIT`].
+const PIECE_BYTES: usize = 4096;
+/// A browser or a proxy hides acknowledgements from the phone, so she is told this often that pieces are coming.
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 
 pub(super) async fn serve(
     desk: Arc<Desk>,
@@ -38,8 +43,10 @@ pub(super) async fn serve(
     } else {
         switch(&mut stream).await?;
     }
-    converse(&desk, (bucket, &mut place), (&first, &mut stream)).await;
-    timeout(GOODBYE_LIMIT, stream.shutdown()).await?
+    match converse(&desk, (bucket, &mut place), (&first, stream)).await {
+        Some(mut stream) => timeout(GOODBYE_LIMIT, stream.shutdown()).await?,
+        None => Ok(()),
+    }
 }
 
 pub(super) async fn serve_browser(
@@ -50,11 +57,9 @@ pub(super) async fn serve_browser(
 ) -> io::Result<()> {
     // A layout may grow while the connection lasts.
     let socket = socket.taking(2 * limits::request_bytes(&desk.moment()));
-    socket
-        .carry(stream, |bytes| {
-            converse(&desk, (bucket, &mut place), (&[], bytes))
-        })
-        .await
+    let place = (bucket, &mut place);
+    let talk = |bytes| converse(&desk, place, (&[], bytes)).map(drop);
+    socket.carry(stream, talk).await
 }
 
 /// Its subscriptions end when it is dropped.
@@ -69,12 +74,12 @@ impl Drop for Connected<'_> {
     }
 }
 
-/// She is taken to have sent `first` before the stream began.
+/// She is taken to have sent `first` before the stream began. Returns the stream, for a goodbye.
 async fn converse(
     desk: &Desk,
     (bucket, place): (Bucket, &mut Place),
-    (first, stream): (&[u8], impl AsyncRead + AsyncWrite),
-) {
+    (first, stream): (&[u8], impl AsyncRead + AsyncWrite + Send + 'static),
+) -> Option<Sink> {
     let (network, ticket) = (place.network(), place.ticket.take());
     let outbox = Arc::new(Outbox::new(Peer::Phone(network)));
     let phone = desk.front(|front, _| {
@@ -90,11 +95,13 @@ async fn converse(
     let (reading, writing) = tokio::io::split(stream);
     let taken =
         |fetches| desk.front(|front, _| (0..fetches).for_each(|_| front.handle_taken(phone)));
+    let writer = outbox.writer(writing);
     tokio::select! {
         biased;
-        _ = outbox.write_to(writing, taken) => {}
+        _ = writer.run(taken) => {}
         _ = listen(desk, (phone, network), first.chain(reading)) => {}
     }
+    writer.finish()
 }
 
 async fn listen(
@@ -110,8 +117,8 @@ async fn listen(
         };
         // In a box, so that a phone that only listens takes less memory.
         Box::pin(async {
-            let reading = read_request(desk, (phone, network), &mut stream, kind);
-            let Some(request) = timeout(IDLE_LIMIT, reading).await?? else {
+            let Some(request) = read_request(desk, (phone, network), &mut stream, kind).await?
+            else {
                 return Ok(());
             };
             let cost = desk.front(|front, now| front.cost(phone, &request, now));
@@ -149,26 +156,39 @@ async fn read_request(
 ) -> io::Result<Option<Request>> {
     if kind != ASK_KIND {
         let most_bytes = limits::request_bytes(&desk.moment());
-        return read_frame(stream, kind, most_bytes).await.map(Some);
+        let request = timeout(IDLE_LIMIT, read_frame(stream, kind, most_bytes));
+        return request.await?.map(Some);
     }
     let most_bytes = limits::ask_bytes(&desk.moment());
-    let (mut frame, length) = read_head(stream, kind, most_bytes).await?;
+    let (mut frame, length) = timeout(IDLE_LIMIT, read_head(stream, kind, most_bytes)).await??;
     let mut rest = stream.take((length - HEAD_BYTES) as u64);
     if length > OWN_BYTES {
         let time_us = limits::upload_us(length, &desk.moment());
-        desk.gates.pass_upload(network, time_us).await;
+        timeout(IDLE_LIMIT, desk.gates.pass_upload(network, time_us)).await?;
     }
+    let mut told_at = Instant::now();
     // It takes memory only as its bytes come, so a stranger cannot fill the room with heads.
     while frame.len() < length {
-        let (start, more) = (frame.len(), OWN_BYTES.min(length - frame.len()));
-        frame.reserve_exact(more);
-        frame.resize(start + more, 0);
-        rest.read_exact(&mut frame[start..]).await?;
+        let start = frame.len();
+        let end = length.min((start + 1).next_multiple_of(PIECE_BYTES));
+        frame.reserve_exact(length.min(end.next_multiple_of(OWN_BYTES)) - start);
+        frame.resize(end, 0);
+        timeout(IDLE_LIMIT, rest.read_exact(&mut frame[start..])).await??;
         let asker = (phone, SharingNumber(frame[HEAD_BYTES]));
-        if length > OWN_BYTES && !desk.front(|front, now| front.handle_upload(asker, more, now)) {
+        if length > OWN_BYTES
+            && !desk.front(|front, now| front.handle_upload(asker, end - start, now))
+        {
             drop(frame);
-            tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
+            timeout(
+                IDLE_LIMIT,
+                tokio::io::copy(&mut rest, &mut tokio::io::sink()),
+            )
+            .await??;
             return Ok(None);
+        }
+        if end < length && told_at.elapsed() >= PROGRESS_EVERY {
+            told_at = Instant::now();
+            desk.front(|front, now| front.handle_slow_upload(phone, now));
         }
     }
     let request = Request::decode(frame.into());

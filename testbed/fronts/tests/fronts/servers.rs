@@ -181,6 +181,39 @@ fn a_question_reaches_its_partner_and_then_another_by_its_hash() {
 }
 
 #[test]
+fn a_question_that_comes_slowly_is_seen_to_move_and_then_answered() {
+    run(Limits::default(), async |servers| {
+        let (archive, rng) = (&servers.archive, &mut rand::rng());
+        let mut connection = Connection::open(archive, 0, BUCKET).await.unwrap();
+        let keys = connection.keys(REPLICAS).await.unwrap();
+        let mut asker = Asker::new(archive, BUCKET, 16, rng);
+        let ask = asker.ask(archive, (1, RelayId(0)), &keys[1], rng).encode();
+        let mut rest = &ask[..];
+        let reply = loop {
+            let piece = rest
+                .split_off(..4096)
+                .expect("a tick before the last piece");
+            connection.0.write_all(piece).await.unwrap();
+            let reply = tokio::time::timeout(Duration::from_millis(600), connection.receive());
+            if let Ok(reply) = reply.await {
+                break reply.unwrap();
+            }
+        };
+        assert!(matches!(reply, Reply::Tick { .. }), "{reply:?}");
+        connection.0.write_all(rest).await.unwrap();
+        let (sharing, from) = (SharingNumber(1), archive.end());
+        let follow = Request::Follow {
+            sharing,
+            from,
+            newest: 1,
+        };
+        connection.send(&[follow]).await.unwrap();
+        servers.publish();
+        while asker.check(archive, &connection.receive().await.unwrap()) != [from] {}
+    });
+}
+
+#[test]
 fn a_phone_of_many_questions_may_start_each_with_several_pages() {
     run(Limits::default(), async |servers| {
         (0..4).for_each(|_| servers.publish());
