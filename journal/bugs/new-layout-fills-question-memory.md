@@ -1,12 +1,14 @@
-# Open: a new layout fills the relays' memory for questions
+# A new layout filled the relays' memory for questions
 
 **Found by** a model that tested crowds of phones.
 
-**How it shows.** The administrator adds an organizer. In the minutes before the new layout begins, all six replicas refuse phones that start or reconnect. In two runs with 2,400 phones, 331 and 567 notifications were late, the worst by 48 s.
-Those runs gave two minutes' notice. With the usual 20, relays would be full for about ten.
+**How it showed.** The administrator adds an organizer. In the minutes before the new layout began, all six replicas refused phones that started or reconnected. In two runs with 2,400 phones, 331 and 567 notifications were late, the worst by 48 s.
+Those runs gave two minutes' notice. With the usual 20, relays would have been full for about ten.
 
-**Cause.** Each phone uploads a second question ahead of the change. `Scope::Questions` counts both layouts against one limit, which in a city is 1.51 times the usual load. A question that is not yet needed has the same right to it as one that is.
+**Cause.** Each phone uploads a second question ahead of the change. Both layouts counted against one limit, which in a city is 1.51 times the usual load. A question that was not yet needed had the same right to it as one that was.
 
-**Untried cure.** Keep a coming layout's questions on disk only, and decode each when its first page comes. Or let a question for the layout in force push out one that is not.
+**Fix.** Each layout's questions have the whole limit. When together they exceed it, those that nothing reads are parked on disk, and the next reading opens one again. [The design](../room-for-questions.md) has the choices.
 
-**Test.** `a_phone_can_return_while_the_others_have_asked_for_a_coming_layout`, which is expected to fail.
+**Cost.** In a city about half of the new layout's questions are read from the disk at its first pages, which is 1.6 GB for each relay. A parked question whose file has gone must be uploaded then.
+
+**Tests.** `a_phone_can_return_while_the_others_have_asked_for_a_coming_layout`, `questions_that_waited_on_disk_answer_the_first_page_of_their_layout` and the two after it.

@@ -7,9 +7,10 @@ use lantern_subscription::{Sealed, answer_bytes};
 
 use crate::Replica;
 
-/// Subscriptions at one front, unless the relay is told otherwise. A city's relay has 45,000, and
-/// half as many again when two of six replicas are dead. A question counts for one with each pair of slots.
-pub const SUBSCRIPTIONS: usize = 80_000;
+/// Subscriptions at one front, unless the relay is told otherwise. A city's relay has 45,000, and half as many again
+/// when two of six replicas are dead. Large networks may take three quarters. A question counts for one with each
+/// pair of slots.
+pub const SUBSCRIPTIONS: usize = 96_000;
 /// Their long shares' memory, likewise. A share has 4.5 kB in a city, and 21 kB in a country.
 pub const SHARE_MIB: usize = 2048;
 /// A bucket's newest pages, whose tables stay in memory. Reading them is no scan.
@@ -27,6 +28,8 @@ const LEAST_PAGE_US: u64 = 20;
 pub(crate) const FOLLOW_WITHIN: u64 = 16;
 /// A front asks its partners to sign their time no more often.
 pub(crate) const STAMP_EVERY_MS: u64 = 50;
+/// A front and a partner each speak twice a second.
+pub(crate) const UNHEARD_MS: u64 = 2000;
 pub(crate) const FULL_WAIT_MS: u32 = 5000;
 pub(crate) const FULL: Trouble = Trouble::Full {
     wait_ms: FULL_WAIT_MS,

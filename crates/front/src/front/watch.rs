@@ -9,11 +9,9 @@ use lantern_subscription::partner_frames::Ticket;
 use super::backlog::LEASE_MS;
 use super::{Front, Reading, Sent, Subscription};
 use crate::Replica;
-use crate::limits::{self, FULL};
+use crate::limits::{self, FULL, UNHEARD_MS};
 
 const WATCH_EVERY_MS: u64 = 200;
-/// A partner speaks twice a second.
-const UNHEARD_MS: u64 = 2000;
 /// A partner that has answered anything this lately is busy, and gets the whole of [`SILENT_WITHIN_MS`].
 const BUSY_MS: u64 = 500;
 /// A following waits this long for a partner that it has named as silent.

@@ -13,13 +13,13 @@ use lantern_subscription::{KeyId, Share, Terms};
 use super::answering::Asker;
 use super::borrowing::Borrowing;
 use super::job::{Lane, Spot, Unopened};
-use super::questions::Errand;
+use super::questions::{Errand, Opening};
 
 pub(super) struct Client {
     pub front: RelayId,
     pub shares: HashMap<ShareId, Held>,
-    /// How many of those each layout has.
-    pub by_layout: HashMap<LayoutId, usize>,
+    /// What each layout has of those.
+    pub by_layout: HashMap<LayoutId, Taken>,
     /// Shares for which there was no room, and which the front has not closed.
     pub refused: BTreeSet<ShareId>,
     /// The same for those whose question was not here.
@@ -33,6 +33,14 @@ pub(super) struct Client {
     pub opening: HashMap<QuestionId, (usize, usize)>,
     /// The memory of its questions, decoded or not.
     pub question_bytes: usize,
+    /// The open questions that nothing reads, by when they became so.
+    idle: BTreeMap<u64, ShareId>,
+    /// Their part of the memory.
+    pub idle_bytes: usize,
+    /// A share under which each parked question is held.
+    parked: HashMap<QuestionId, ShareId>,
+    /// When it was last heard.
+    pub heard_ms: u64,
     /// Fetches that are at a spot, in order of arrival. Some may have ended since.
     pub fetches: BTreeMap<Lane, VecDeque<Ticket>>,
     pub borrowing: Borrowing,
@@ -46,6 +54,13 @@ pub(super) struct Client {
     pub used: [u64; Lane::ALL.len()],
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Taken {
+    pub shares: usize,
+    /// What its questions take when all are in memory.
+    pub question_bytes: usize,
+}
+
 pub(super) struct Held {
     pub terms: Terms,
     /// `None` if nothing was sealed.
@@ -54,6 +69,8 @@ pub(super) struct Held {
     /// `None` for a light read's share.
     pub question: Option<HeldQuestion>,
     pub tickets: Vec<Ticket>,
+    /// How a question was opened, once it has been. If `opened` is `None` too, it is *parked*: it waits on disk.
+    pub opening: Option<Box<Opening>>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +80,8 @@ pub(super) struct HeldQuestion {
     pub bytes: usize,
     /// The departure of the last old block that she asked for.
     pub place_ms: Option<u64>,
+    /// Its place in [`Client::idle`].
+    pub idle: Option<u64>,
 }
 
 pub(super) enum Opened {
@@ -98,8 +117,14 @@ impl Reading {
     }
 }
 
+impl Held {
+    pub fn is_parked(&self) -> bool {
+        self.opened.is_none() && self.opening.is_some()
+    }
+}
+
 impl Client {
-    pub fn new(front: RelayId) -> Self {
+    pub fn new(front: RelayId, now_ms: u64) -> Self {
         Self {
             front,
             shares: HashMap::new(),
@@ -111,6 +136,10 @@ impl Client {
             errands: VecDeque::new(),
             opening: HashMap::new(),
             question_bytes: 0,
+            idle: BTreeMap::new(),
+            idle_bytes: 0,
+            parked: HashMap::new(),
+            heard_ms: now_ms,
             fetches: BTreeMap::new(),
             borrowing: Borrowing::default(),
             loans: VecDeque::new(),
@@ -121,8 +150,10 @@ impl Client {
     }
 
     pub fn hold(&mut self, share: ShareId, held: Held) {
-        *self.by_layout.entry(held.terms.layout).or_default() += 1;
-        self.question_bytes += held.question.map_or(0, |it| it.bytes);
+        let bytes = held.question.map_or(0, |it| it.bytes);
+        let taken = self.by_layout.entry(held.terms.layout).or_default();
+        (taken.shares, taken.question_bytes) = (taken.shares + 1, taken.question_bytes + bytes);
+        self.question_bytes += bytes;
         self.refused.remove(&share);
         self.unasked.remove(&share);
         self.shares.insert(share, held);
@@ -131,9 +162,14 @@ impl Client {
     pub fn close(&mut self, share: ShareId) {
         self.refused.remove(&share);
         self.unasked.remove(&share);
+        self.end_idling(share);
+        self.unpark(share);
         if let Some(held) = self.shares.remove(&share) {
-            (self.by_layout.entry(held.terms.layout)).and_modify(|it| *it -= 1);
-            self.question_bytes -= held.question.map_or(0, |it| it.bytes);
+            let bytes = held.question.map_or(0, |it| it.bytes);
+            (self.by_layout.entry(held.terms.layout)).and_modify(|it| {
+                (it.shares, it.question_bytes) = (it.shares - 1, it.question_bytes - bytes)
+            });
+            self.question_bytes -= bytes;
             (held.tickets.iter()).for_each(|it| _ = self.readings.remove(it));
         }
     }
@@ -143,7 +179,61 @@ impl Client {
             && let Some(held) = self.shares.get_mut(&reading.share)
         {
             held.tickets.retain(|it| *it != ticket);
+            self.begin_idling(reading.share);
         }
+    }
+
+    /// Does nothing unless it is an open question that nothing reads.
+    pub fn begin_idling(&mut self, share: ShareId) {
+        if let Some(held) = self.shares.get_mut(&share)
+            && let (Some(question), Some(_), []) =
+                (&mut held.question, &held.opened, &held.tickets[..])
+        {
+            let place = self.idle.last_key_value().map_or(0, |(last, _)| last + 1);
+            self.idle.insert(*question.idle.insert(place), share);
+            self.idle_bytes += question.bytes;
+        }
+    }
+
+    pub fn end_idling(&mut self, share: ShareId) {
+        if let Some(question) = (self.shares.get_mut(&share)).and_then(|it| it.question.as_mut())
+            && let Some(place) = question.idle.take()
+        {
+            self.idle.remove(&place);
+            self.idle_bytes -= question.bytes;
+        }
+    }
+
+    /// Frees the memory of the question that was last to become idle. When a layout ends, that is one of its own.
+    /// Returns false if none is idle.
+    pub fn park(&mut self) -> bool {
+        let Some((_, &share)) = self.idle.last_key_value() else {
+            return false;
+        };
+        self.end_idling(share);
+        let held = (self.shares.get_mut(&share)).expect("a share that is closed is not idle");
+        held.opened = None;
+        self.question_bytes -= held.question.map_or(0, |it| it.bytes);
+        (self.parked).extend(held.opening.as_ref().map(|it| (it.question(), share)));
+        true
+    }
+
+    /// Counts a parked question's memory again. Returns how to open it.
+    pub fn unpark(&mut self, share: ShareId) -> Option<Box<Opening>> {
+        let held = self.shares.get_mut(&share).filter(|it| it.is_parked())?;
+        let opening = held.opening.take()?;
+        self.question_bytes += held.question?.bytes;
+        if self.parked.get(&opening.question()) == Some(&share) {
+            self.parked.remove(&opening.question());
+        }
+        Some(opening)
+    }
+
+    pub fn parked(&self, question: QuestionId) -> Option<&Opening> {
+        self.shares
+            .get(self.parked.get(&question)?)?
+            .opening
+            .as_deref()
     }
 
     /// Where its oldest fetch of this kind waits.

@@ -136,7 +136,8 @@ impl Partner {
         self.handle_unlinked(front);
         self.links_begun += 1;
         self.links.insert(front, self.links_begun);
-        self.clients.insert(self.links_begun, Client::new(front));
+        self.clients
+            .insert(self.links_begun, Client::new(front, replica.now().ms));
         self.say_here(front, replica);
     }
 
@@ -149,6 +150,7 @@ impl Partner {
             return;
         };
         self.catch_up(replica);
+        self.client(link).heard_ms = replica.now().ms;
         match frame {
             ToPartner::Heard => {}
             ToPartner::Urge { share } if front == self.me => {
@@ -355,6 +357,7 @@ impl Partner {
                 opened: None,
                 question: None,
                 tickets: Vec::new(),
+                opening: None,
             },
         );
         client.unopened.push_back(Unopened {
@@ -385,7 +388,7 @@ impl Partner {
         let key = key.map(|it| self.keys.find(it).cloned().ok_or(Trouble::Unopened));
         let (key, directory) = (key.transpose()?, self.layouts.find(terms.layout, replica));
         let directory = directory.ok_or(Trouble::Unopened)?.clone();
-        if !self.has_room(client, (id, terms.layout), is_question, replica) {
+        if !self.has_room(client, (id, terms), is_question, replica) {
             self.refused_ms = Some(replica.now().ms);
             return Err(FULL);
         }
@@ -400,6 +403,7 @@ impl Partner {
             for ticket in held.tickets.clone() {
                 self.place((link, ticket), replica);
             }
+            self.client(link).begin_idling(id);
         }
     }
 
@@ -447,7 +451,9 @@ impl Partner {
             limits::least_request_us(replica) + time_us,
             now_ms,
         )?;
+        self.unpark((link, share), replica)?;
         let client = self.client(link);
+        client.end_idling(share);
         client.readings.insert(
             ticket,
             Reading {

@@ -1,4 +1,7 @@
 //! Opening encrypted subscriptions, with one decoded copy of each question, and giving questions back.
+//!
+//! When memory is short, a question that nothing reads is *parked*, and its next reading opens it again from the disk.
+//! So a phone's questions for two layouts take the memory of one.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -17,6 +20,7 @@ use super::client::{Client, Held, HeldQuestion, Opened};
 use super::job::{Job, Lane, LinkId, Work};
 use super::{Partner, blocks};
 use crate::Replica;
+use crate::limits::{FULL, OPEN_US};
 
 const ERRANDS_IN_A_JOB: usize = 16;
 
@@ -51,6 +55,8 @@ pub(super) struct Offer {
 pub(super) enum Errand {
     Open(Box<Opening>),
     Recall(QuestionId, Option<Arc<Decoded>>),
+    /// The same for one that is parked.
+    RecallStored(QuestionId, Arc<Ground>),
 }
 
 pub(super) struct Opening {
@@ -131,14 +137,13 @@ impl Partner {
                 number,
                 bytes,
                 place_ms: None,
+                idle: None,
             }),
             tickets: Vec::new(),
+            opening: None,
         };
         client.hold(share, held);
-        // These count until their job ends, even if the share is closed before.
-        client.question_bytes += offer.bytes.as_ref().map_or(0, Bytes::len);
-        client.opening.entry(offer.question).or_default().0 += 1;
-        client.errands.push_back(Errand::Open(Box::new(Opening {
+        client.begin_opening(Box::new(Opening {
             share,
             number,
             offer,
@@ -146,8 +151,38 @@ impl Partner {
             ground,
             decoded,
             is_closed: false,
-        })));
+        }));
+        self.make_room(link, replica);
         Ok(())
+    }
+
+    /// Opens a question again if it is parked, for a reading that has come.
+    pub(super) fn unpark(
+        &mut self,
+        (link, share): (LinkId, ShareId),
+        replica: &impl Replica,
+    ) -> Result<(), Trouble> {
+        let client = &self.clients[&link];
+        if !client.shares[&share].is_parked() {
+            return Ok(());
+        }
+        if !self.has_room_to_unpark(replica) {
+            return Err(FULL);
+        }
+        self.charge(client.front, OPEN_US, replica.now().ms)?;
+        let client = self.client(link);
+        if let Some(opening) = client.unpark(share) {
+            client.begin_opening(opening);
+        }
+        self.make_room(link, replica);
+        Ok(())
+    }
+
+    /// Parks questions until the rest fit. Those of the front that needs the room go first.
+    fn make_room(&mut self, link: LinkId, replica: &impl Replica) {
+        while self.question_bytes() > replica.question_bytes()
+            && (self.client(link).park() || self.clients.values_mut().any(Client::park))
+        {}
     }
 
     /// It waits for a question that the front has only just brought.
@@ -155,7 +190,13 @@ impl Partner {
         let (decoded, client) = (self.questions.find(question), self.client(link));
         match client.opening.get_mut(&question) {
             Some((_, recalls)) if decoded.is_none() => *recalls += 1,
-            _ => client.errands.push_front(Errand::Recall(question, decoded)),
+            _ => {
+                let errand = match client.parked(question) {
+                    Some(it) => Errand::RecallStored(question, it.ground.clone()),
+                    None => Errand::Recall(question, decoded),
+                };
+                client.errands.push_front(errand)
+            }
         }
     }
 
@@ -178,8 +219,8 @@ impl Partner {
         let Some(client) = self.clients.get_mut(&link) else {
             return;
         };
-        let (opening, asker) = match errand {
-            Finished::Opened(opening, asker) => (*opening, asker),
+        let (mut opening, asker) = match errand {
+            Finished::Opened(opening, asker) => (opening, asker),
             Finished::Recalled(question, bytes) => {
                 let frame = ToFront::Recalled { question, bytes };
                 return self.outputs.push((client.front, frame));
@@ -187,13 +228,15 @@ impl Partner {
         };
         let (share, id) = (opening.share, opening.offer.question);
         let is_awaited = opening.is_awaited_by(client);
-        client.question_bytes -= opening.offer.bytes.map_or(0, |it| it.len());
+        client.question_bytes -= opening.offer.bytes.take().map_or(0, |it| it.len());
+        opening.decoded = None;
         let (opens, recalls) = client.opening.remove(&id).unwrap_or_default();
         (client.opening).extend((opens > 1).then(|| (id, (opens - 1, 0))));
         match asker {
             _ if !is_awaited => {}
             Err(trouble) => self.drop_share(link, share, trouble),
             Ok(mut asker) => {
+                (client.shares.entry(share)).and_modify(|it| it.opening = Some(opening));
                 asker.decoded = self.questions.find(id).unwrap_or(asker.decoded);
                 (self.questions.decoded).insert(id, Arc::downgrade(&asker.decoded));
                 self.begin((link, share), Opened::Question(asker.into()), replica);
@@ -207,7 +250,7 @@ impl Partner {
 pub(super) fn run(errands: Vec<Errand>, store: &Store) -> Vec<Finished> {
     let sealed = Vec::from_iter(errands.iter().filter_map(|it| match it {
         Errand::Open(opening) => Some((opening, opening.seal()?)),
-        Errand::Recall(..) => None,
+        Errand::Recall(..) | Errand::RecallStored(..) => None,
     }));
     let seeds = SealingKey::open_all(&Vec::from_iter(sealed.iter().map(|it| it.1)), |nth, it| {
         let Opening { ground, offer, .. } = &**sealed[nth].0;
@@ -219,6 +262,12 @@ pub(super) fn run(errands: Vec<Errand>, store: &Store) -> Vec<Finished> {
             let bytes = decoded.and_then(|it| it.question.encode(it.ground.basis()?));
             Finished::Recalled(id, bytes)
         }
+        Errand::RecallStored(id, ground) => {
+            let stored = store.as_ref().and_then(|it| it.get(id)).zip(ground.basis());
+            let bytes =
+                stored.and_then(|(it, basis)| Question::from_stored(basis, id, &it)?.encode(basis));
+            Finished::Recalled(id, bytes)
+        }
         Errand::Open(opening) => {
             let seed = opening.seal().and_then(|_| seeds.next()).transpose();
             let asker = seed.and_then(|seed| opening.open(seed, store));
@@ -228,7 +277,20 @@ pub(super) fn run(errands: Vec<Errand>, store: &Store) -> Vec<Finished> {
     errands.into_iter().map(finish).collect()
 }
 
+impl Client {
+    fn begin_opening(&mut self, opening: Box<Opening>) {
+        // These count until their job ends, even if the share is closed before.
+        self.question_bytes += opening.offer.bytes.as_ref().map_or(0, Bytes::len);
+        self.opening.entry(opening.question()).or_default().0 += 1;
+        self.errands.push_back(Errand::Open(opening));
+    }
+}
+
 impl Opening {
+    pub fn question(&self) -> QuestionId {
+        self.offer.question
+    }
+
     /// A front may have given its share's name to another meanwhile.
     fn is_awaited_by(&self, client: &Client) -> bool {
         let held = client.shares.get(&self.share).and_then(|it| it.question);
@@ -252,7 +314,7 @@ impl Opening {
         let row_bytes = row_bytes(&self.ground.directory.settings);
         let asker = Asker {
             seed,
-            decoded: self.question(store)?,
+            decoded: self.decode(store)?,
             longest: blocks::longest(row_bytes, self.offer.slots),
         };
         (asker.slots() == self.offer.slots)
@@ -260,7 +322,7 @@ impl Opening {
             .ok_or(Trouble::Invalid)
     }
 
-    fn question(&self, store: &Store) -> Result<Arc<Decoded>, Trouble> {
+    fn decode(&self, store: &Store) -> Result<Arc<Decoded>, Trouble> {
         let (id, ground) = (self.offer.question, self.ground.clone());
         let basis = self.ground.basis().ok_or(Trouble::Invalid)?;
         let question = match (&self.offer.bytes, &self.decoded) {

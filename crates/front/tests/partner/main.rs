@@ -4,3 +4,4 @@ mod open;
 mod questions;
 mod readings;
 mod rig;
+mod room;

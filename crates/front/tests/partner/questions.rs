@@ -111,6 +111,7 @@ fn only_its_own_front_gets_a_question_back_and_needs_no_disk_for_it() {
 #[test]
 fn questions_past_the_memory_are_refused_and_small_networks_get_the_last_of_it() {
     let mut rig = Rig::new(1);
+    rig.link_the_rest();
     let mut phone = rig.open(0, &[3]);
     rig.work();
     let each = rig.partner.question_bytes() / 2;

@@ -93,6 +93,12 @@ impl Rig {
         rig
     }
 
+    /// The other four replicas of the shard.
+    pub fn link_the_rest(&mut self) {
+        (2..6).for_each(|it| self.partner.handle_linked(RelayId(it), &self.view));
+        self.listen();
+    }
+
     pub fn ask(&self, number: u32, channels: &[u16]) -> Phone {
         let basis = Basis::of(self.view.directories.latest(), self.bucket).unwrap();
         let (asked, secrets) = ask(&basis, channels, &mut rand::rng()).unwrap();
