@@ -208,6 +208,7 @@ These ten explain today's design, in the order in which to read them.
 | [Two reviews of subscriptions](subscription-reviews.md) | 0.6.0 | Stands |
 | [A light reader with a bare majority](borrowed-pages.md) | 0.7.0 | Stands |
 | [What a page takes of a front, and how it sheds load](a-fronts-time.md) | 0.8.0 | Stands |
+| [Room for questions in a new layout, and beside dead relays](room-for-questions.md) | Not yet released | Stands |
 | [What a returning crowd costs](returning-crowds.md) | 0.8.0 | Stands |
 | [Crowds at the door: why 300,000 phones collapsed the relays, and the queue that answers it](crowds-at-the-door.md) | 0.8.0 | Stands |
 | [Retiring the reads by digest](retiring-digest-reads.md) | 0.6.0 | Stands |
