@@ -36,6 +36,7 @@ use crate::lobby::Lobby;
 use crate::response::{NO_STORE, Response, binary, date, refusing};
 use crate::routes::{Answer, Routes};
 use crate::shared::{IDLE_LIMIT, Shared};
+use crate::subscriptions::Ticket;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// A phone that lost its turn would dial again, and wait behind all who came since.
@@ -75,6 +76,8 @@ pub(crate) fn prepare(listener: std::net::TcpListener) -> io::Result<TcpListener
     sockopt::set_tcp_user_timeout(&listener, STALL_LIMIT_MS)?;
     // The phones of a failed relay all arrive at once.
     rustix::net::listen(&listener, i32::from(u16::MAX))?;
+    // Each of a newcomer's messages is answered, so an acknowledgement needs no packet of its own. Listening resets this.
+    sockopt::set_tcp_quickack(&listener, false)?;
     TcpListener::from_std(listener)
 }
 
@@ -150,12 +153,12 @@ impl Listener {
         turning_away: &Arc<Semaphore>,
     ) {
         if let Some(place) = place {
-            // Notices must go out when the threads that shake hands have no time.
-            let runtime = match errand {
-                Errand::Queues => Handle::current(),
-                Errand::Unknown => self.serving.clone(),
+            let ticket = || self.routes.subscriptions.ticket(place.network());
+            match (errand == Errand::Queues).then(ticket).flatten() {
+                // Notices must go out when the threads that shake hands have no time.
+                Some(ticket) => tokio::spawn(queue(phone, self, place, ticket)),
+                None => self.serving.clone().spawn(await_turn(phone, self, place)),
             };
-            runtime.spawn(queue((phone, errand), self, place));
         } else {
             self.routes.shared.count_shed();
             if errand == Errand::Queues
@@ -223,35 +226,32 @@ async fn turn_away(
 }
 
 /// A phone that has found another relay meanwhile costs no handshake.
-async fn queue(
-    (phone, errand): (Caller, Errand),
-    listener: Arc<Listener>,
-    mut place: Place,
-) -> io::Result<()> {
-    let accepted = Instant::now();
-    let (routes, network) = (&listener.routes, place.network());
+async fn await_turn(phone: Caller, listener: Arc<Listener>, place: Place) -> io::Result<()> {
+    let (accepted, routes) = (Instant::now(), &listener.routes);
     let turn = async {
-        let _turn = routes.shared.uplink.handshake(network).await;
+        let _turn = routes.shared.uplink.handshake(place.network()).await;
         routes.subscriptions.make_way().await;
         routes.subscriptions.note_handshake();
     };
-    let ticket = (errand == Errand::Queues).then(|| routes.subscriptions.ticket(network));
-    match ticket.flatten() {
-        Some(mut ticket) => {
-            timeout(QUEUE_LIMIT, phone.stays_until(ticket.wait(&phone, turn))).await???;
-            place.ticket = Some(ticket.into());
-        }
-        None => timeout(TURN_LIMIT, phone.stays_until(turn)).await??,
-    }
+    timeout(TURN_LIMIT, phone.stays_until(turn)).await??;
     // In a box, so that a phone that only waits takes little memory.
-    let (serving, visit) = (
-        listener.serving.clone(),
-        Box::pin(serve(phone, listener, place, accepted)),
-    );
-    match errand {
-        Errand::Queues => _ = serving.spawn(visit),
-        Errand::Unknown => visit.await?,
-    }
+    Box::pin(serve(phone, listener, place, accepted)).await
+}
+
+/// The same for one who comes to subscribe, whose turn the front gives.
+async fn queue(
+    phone: Caller,
+    listener: Arc<Listener>,
+    mut place: Place,
+    mut ticket: Ticket,
+) -> io::Result<()> {
+    let accepted = Instant::now();
+    let handed_over = timeout(QUEUE_LIMIT, phone.stays_until(ticket.wait(&phone))).await???;
+    place.ticket = Some(ticket.into());
+    listener.serving.clone().spawn(async move {
+        drop(handed_over);
+        Box::pin(serve(phone, listener, place, accepted)).await
+    });
     Ok(())
 }
 

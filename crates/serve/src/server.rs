@@ -169,6 +169,7 @@ impl Server {
         let shared = &self.listener.routes.shared;
         let mut counts = shared.uplink.dispatcher().counts();
         let subscriptions = self.subscriptions();
+        counts.handshakes += shared.uplink.callers_handshakes.load(Relaxed);
         counts.served_bytes += subscriptions.phone_bytes;
         Stats {
             subscriptions,

@@ -17,6 +17,8 @@ pub(crate) struct Uplink {
     ahead_bytes: AtomicUsize,
     /// Of new pages for whole readers, since the start. The pacer must not wait for the lock either.
     newest_bytes: AtomicU64,
+    /// Those of phones that came to subscribe, which do not wait for the dispatcher.
+    pub callers_handshakes: AtomicU64,
     pub driver: Arc<Driver>,
     started: Instant,
 }
@@ -68,6 +70,7 @@ impl Uplink {
             mesh_bytes: 0.into(),
             ahead_bytes: 0.into(),
             newest_bytes: 0.into(),
+            callers_handshakes: 0.into(),
             driver: Arc::default(),
             started: Instant::now(),
         }
@@ -106,6 +109,12 @@ impl Uplink {
     pub fn make_way_for_subscriptions(&self, wire_bytes: usize) -> usize {
         self.mesh_bytes.fetch_add(wire_bytes, Relaxed);
         self.ahead_bytes.swap(0, Relaxed)
+    }
+
+    /// One of [`Self::callers_handshakes`]. Backlogs and whole pages make way for it.
+    pub fn count_handshake(&self, wire_bytes: usize) {
+        self.callers_handshakes.fetch_add(1, Relaxed);
+        self.make_way(wire_bytes);
     }
 
     pub async fn handshake(&self, network: Network) -> Option<Turn> {

@@ -22,6 +22,8 @@ use crate::{Replica, limits};
 
 /// Partners dial a front that has just started within this time.
 const KEYS_WAIT_MS: u64 = 1000;
+/// Its shards have as a rule recovered within this time. A caller who came sooner would be refused after her handshake.
+const RECOVERY_MS: u64 = 3000;
 /// A return takes about half a second, mostly in round trips, so these keep a core about a third busy.
 const PLACES_A_CORE: usize = 256;
 /// All of them may upload, so there are no more places than the uplink passes such questions on in a second.
@@ -244,7 +246,7 @@ impl Front {
 
     fn let_callers_in(&mut self, replica: &impl Replica) {
         // They would only be refused.
-        if self.overload.is_full {
+        if self.overload.is_full || self.is_recovering(replica) {
             return;
         }
         let entrance = &mut self.entrance;
@@ -277,6 +279,16 @@ impl Front {
         for (phone, _) in admitted {
             self.give_keys(phone, replica);
         }
+    }
+
+    /// Whether it has just started, and cannot serve some shard yet.
+    fn is_recovering(&self, replica: &impl Replica) -> bool {
+        let now = replica.now();
+        let in_force = replica.directories().at_time(now.unix_ms);
+        (self.entrance.opened_ms).is_none_or(|ms| now.ms < ms + RECOVERY_MS)
+            && (in_force.shards_held_by(self.me))
+                .filter_map(|shard| in_force.settings.buckets_of(shard).next())
+                .any(|bucket| replica.pages(bucket).is_none())
     }
 
     /// Whether partners may still be dialling it.

@@ -22,6 +22,7 @@ pub(super) struct Gates {
     opening: Gate,
     uplink: Gate,
     upload: Gate,
+    handshake: Gate,
 }
 
 impl Default for Gates {
@@ -31,6 +32,7 @@ impl Default for Gates {
             opening: Gate::default(),
             uplink: Gate::default(),
             upload: Gate::default(),
+            handshake: Gate::default(),
         }
     }
 }
@@ -47,6 +49,10 @@ impl Gates {
     /// Before a question is read, so that a crowd's questions wait in its own sockets.
     pub async fn pass_upload(&self, network: Network, time_us: u64) {
         (self.upload.pass(network, Duration::from_micros(time_us))).await;
+    }
+
+    pub async fn pass_handshake(&self, network: Network, time_us: u64) {
+        (self.handshake.pass(network, Duration::from_micros(time_us))).await;
     }
 
     pub async fn pass(&self, network: Network, cost: Cost) {

@@ -6,27 +6,46 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lantern_feed::Network;
-use lantern_front::CallerId;
+use lantern_feed::{HANDSHAKE_BYTES, Network};
+use lantern_front::{CallerId, limits};
+use lantern_protocol::egress;
 use lantern_subscription::crowding::Notice;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use super::desk::Desk;
 use crate::caller::Caller;
 
-#[derive(Default)]
+/// Callers who have left the door, and so get no notices, before their handshakes have begun. The door looks for
+/// room among them every 10 ms.
+const HANDED_OVER: usize = 128;
+/// Callers' handshakes get one part in so many of the uplink.
+const UPLINK_PARTS: usize = 4;
+
 pub(super) struct Hall {
     /// The front's, with the time after which a caller is told again.
     notice: watch::Sender<Option<(Notice, Duration)>>,
     /// Since the front last heard of them.
     turned_away: AtomicU64,
     has_shaken_hands: AtomicBool,
+    handed_over: Arc<Semaphore>,
+}
+
+impl Default for Hall {
+    fn default() -> Self {
+        Self {
+            notice: watch::Sender::default(),
+            turned_away: 0.into(),
+            has_shaken_hands: false.into(),
+            handed_over: Arc::new(Semaphore::new(HANDED_OVER)),
+        }
+    }
 }
 
 /// Her place, until she is a phone of the front's.
 pub(crate) struct Ticket {
     desk: Arc<Desk>,
     pub(super) caller: CallerId,
+    network: Network,
     /// When she came, which is when she chooses between queues.
     is_near: bool,
     let_in: oneshot::Receiver<()>,
@@ -71,17 +90,14 @@ impl Ticket {
         Self {
             desk,
             caller,
+            network,
             is_near,
             let_in,
         }
     }
 
-    /// Until she has been let in and then had this `turn`.
-    pub async fn wait<T>(
-        &mut self,
-        phone: &Caller,
-        turn: impl Future<Output = T>,
-    ) -> io::Result<T> {
+    /// Until she has been let in, and the relay has time for her handshake. Drop the permit when that begins.
+    pub async fn wait(&mut self, phone: &Caller) -> io::Result<OwnedSemaphorePermit> {
         let mut notices = self.desk.hall.notice.subscribe();
         let tell = async {
             loop {
@@ -94,13 +110,18 @@ impl Ticket {
         };
         let admitted = async {
             (&mut self.let_in).await.map_err(io::Error::other)?;
-            let turn = turn.await;
-            (self.desk).front(|front, now| front.handle_greeted(self.caller, now));
-            Ok(turn)
+            let (desk, wire_bytes) = (&self.desk, egress::with_packets(HANDSHAKE_BYTES));
+            let time_us = limits::upload_us(UPLINK_PARTS * wire_bytes, &desk.moment());
+            desk.gates.pass_handshake(self.network, time_us).await;
+            let permit = desk.hall.handed_over.clone().acquire_owned().await;
+            desk.shared.uplink.count_handshake(wire_bytes);
+            desk.hall.note_handshake();
+            desk.front(|front, now| front.handle_greeted(self.caller, now));
+            permit.map_err(io::Error::other)
         };
         tokio::select! {
             biased;
-            turn = admitted => turn,
+            permit = admitted => permit,
             failed = tell => failed,
         }
     }
