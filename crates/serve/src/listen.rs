@@ -39,6 +39,8 @@ use crate::shared::{IDLE_LIMIT, Shared};
 use crate::subscriptions::Ticket;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// For one who has queued. Her link may be full of a crowd's packets, and to hang up would only have hers sent again.
+const CALLERS_HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
 /// A phone that lost its turn would dial again, and wait behind all who came since.
 const TURN_LIMIT: Duration = Duration::from_secs(60);
 /// The same for one who is told why she waits.
@@ -262,7 +264,8 @@ async fn serve(
     accepted: Instant,
 ) -> io::Result<()> {
     let shared = &listener.routes.shared;
-    let mut stream = timeout(HANDSHAKE_LIMIT, phone.shake_hands(&listener.tls)).await??;
+    let limit = (place.ticket.as_ref()).map_or(HANDSHAKE_LIMIT, |_| CALLERS_HANDSHAKE_LIMIT);
+    let mut stream = timeout(limit, phone.shake_hands(&listener.tls)).await??;
     // The phone wrote its request when it dialled, and a lost packet makes that a second or more ago.
     let waited_ms = accepted.elapsed().as_millis() as u64;
     let allowance = Mutex::new(Allowance::new(place.network()));

@@ -37,6 +37,8 @@ pub struct Simulation {
     pub partners: Vec<Partner>,
     /// The pages that each relay says it has.
     pub held: Vec<Range<u64>>,
+    /// These relays have none to give yet.
+    pub recovering: BTreeSet<usize>,
     /// Those that a relay cannot read after all.
     pub damaged: BTreeSet<(usize, u64)>,
     /// These partners do no work and say nothing.
@@ -76,6 +78,7 @@ struct Questions(Mutex<BTreeMap<QuestionId, Bytes>>);
 struct View {
     directories: Arc<Directories>,
     held: Range<u64>,
+    is_recovering: bool,
     is_current: bool,
     words: Vec<Word>,
     share_bytes: usize,
@@ -99,6 +102,7 @@ impl Simulation {
             partners: (0..REPLICAS).map(partner).collect(),
             held: vec![0..archive.end(); REPLICAS],
             archive,
+            recovering: BTreeSet::new(),
             damaged: BTreeSet::new(),
             frozen: BTreeSet::new(),
             rations: BTreeMap::new(),
@@ -318,6 +322,7 @@ impl Simulation {
         View {
             directories: self.archive.directories(),
             held: self.held[relay].clone(),
+            is_recovering: self.recovering.contains(&relay),
             is_current: !self.stale.contains(&relay),
             words: self.words.clone(),
             share_bytes: self.share_bytes,
@@ -358,7 +363,7 @@ impl Replica for View {
     }
 
     fn pages(&self, _: Bucket) -> Option<Range<u64>> {
-        Some(self.held.clone())
+        (!self.is_recovering).then(|| self.held.clone())
     }
 
     fn is_current(&self, _: Bucket) -> bool {

@@ -274,3 +274,17 @@ fn a_thin_uplink_has_places_for_no_more_uploads_than_it_passes_on_in_a_second() 
     (0..1000).for_each(|it| _ = shard.call(0, it));
     assert_eq!(stall(shard, Stall::InHandshake), 100);
 }
+
+#[test]
+fn a_relay_that_has_just_started_lets_callers_in_once_it_has_recovered_or_after_3_s() {
+    let shard = &mut shard(1, 1000);
+    shard.recovering.extend([0, 1]);
+    let callers = [0, 1].map(|front| (front, shard.call(front, 0)));
+    shard.wait(1000);
+    assert_eq!(shard.let_in, []);
+    shard.recovering.remove(&0);
+    shard.wait(TICK_MS);
+    assert_eq!(shard.let_in, callers[..1]);
+    shard.wait(2000);
+    assert_eq!(shard.let_in, callers);
+}
