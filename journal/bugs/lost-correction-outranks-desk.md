@@ -8,7 +8,7 @@
 
 **Fix.** After a restore, the copy of any correction adds the time of the review to the desk's revision. A lost correction of hers had added less than that to an earlier one. The desk's versions keep their order, through any number of restores.
 She may instead have corrected the desk's newest text, and then hers must stand. So her corrections name the copies before them in `outranks`.
-A raised copy would also outrank the lost computer's copy of a later version. So a correction that was published before the review waits until the backlog is read.
+A raised copy would also outrank the lost computer's copy of a later version. So a correction that was published before the review waits until the backlog is read, even if she approves it.
 
 **Not chosen.** Counting her corrections in seconds would keep them below most of the desk's, but two of her own around a restore could then swap places. Raising only the alerts that began before the restore depends on which pages each restore reads, so a later version could be raised by less.
 

@@ -4,6 +4,8 @@
 
 **How it shows.** An agent with an unsent copy is paused for under a minute, and the desk is revoked meanwhile. Its first offer can leave before it has read the new directory. Without the pause, the same copy would have gone before the revocation.
 
+In seed 2306 of the one world, an agent that was paused for 8 s also sent an alert that had expired meanwhile. That may have the same cause, and has not been traced.
+
 **Cause.** Copies are kept from the sender only while there is no fresh receipt, and a receipt stays fresh for a minute. A pause, unlike a sleep, stops none of the machine's clocks.
 
 **Untried cure.** The links see any gap of over 10 s in the clock. They could then refuse a plan that was made before it, and the worker could withhold copies until a receipt comes for a round after the gap. Receipts that waited in the socket must not count.

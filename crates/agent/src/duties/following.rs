@@ -102,7 +102,7 @@ pub fn settle(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Followe
         }
         // Its copy would outrank that of a later version which the lost store sent, and which lies unread.
         let may_be_outdated = read != Read::All
-            && (thread.is_due() && !thread.is_approved)
+            && thread.is_due()
             && (thread.newest.corrects.is_some() && thread.newest.published_ms < reviewed_ms);
         if may_be_outdated || awaits_receipts(dispatch, books, &series) {
             continue;

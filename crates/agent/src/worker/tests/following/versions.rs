@@ -429,27 +429,32 @@ fn her_lost_correction_of_the_desks_newest_text_stands_when_that_is_copied_again
 
 #[test]
 fn a_restored_agent_passes_on_no_earlier_correction_while_a_later_may_lie_unread() {
-    let mut bench = bench(1, Rule::default());
-    bench.reads(0, 0);
-    bench.drain();
-    let backup = bench.backup().unwrap();
-    bench.reads(0, 2);
-    bench.drain();
+    for approves in [false, true] {
+        let mut bench = bench(1, Rule::default());
+        bench.reads(0, 0);
+        bench.drain();
+        let backup = bench.backup().unwrap();
+        bench.reads(0, 2);
+        bench.drain();
 
-    let fresh = Heard {
-        published_ms: now_ms() - 20_000,
-        ..bench.written(0, 1)
-    };
-    restore(&mut bench, &backup, None);
-    bench.worker().follower.is_current = Some(false);
-    bench.worker().confirm(Decisions::default()).unwrap();
-    bench.round(|_| true);
-    bench.read(fresh);
-    bench.drain();
-    bench.reads(0, 2);
-    bench.catch_up();
-    bench.drain();
-    assert_eq!(bench.unmarked("0"), ["en 0.2"]);
+        restore(&mut bench, &backup, None);
+        bench.worker().follower.is_current = Some(false);
+        bench.worker().confirm(Decisions::default()).unwrap();
+        bench.round(|_| true);
+        bench.read(Heard {
+            published_ms: now_ms() - 20_000,
+            ..bench.written(0, 1)
+        });
+        if approves {
+            bench.decide(0, 1, true).unwrap();
+        }
+        bench.drain();
+        bench.reads(0, 2);
+        bench.catch_up();
+        bench.drain();
+        // Phones drop the last as a repeat, and so keep its lower revision.
+        assert_eq!(bench.texts("0"), ["en 0.0", "en 0.2", "en 0.2"]);
+    }
 }
 
 #[test]
