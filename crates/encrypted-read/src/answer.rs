@@ -129,8 +129,8 @@ impl Prepared {
         Ok(())
     }
 
-    /// What it takes of a relay's memory.
-    pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.shared.len() + size_of_val(&*self.matrix)
+    /// Its bytes of the half that all answers share.
+    pub fn shared(&self) -> &[u8] {
+        &self.shared
     }
 }

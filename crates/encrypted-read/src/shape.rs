@@ -70,6 +70,13 @@ impl Shape {
         self.blocks() * self.inputs() * size_of::<i32>()
     }
 
+    /// What the prepared parts of rows of this length take of a relay's memory.
+    pub fn matrix_bytes(&self, row_bytes: usize) -> usize {
+        let bands =
+            row_bytes / PART_BYTES * self.bands(PART_BYTES) + self.bands(row_bytes % PART_BYTES);
+        bands * BAND * self.question_memory_bytes()
+    }
+
     pub(crate) fn selector_bytes(&self) -> usize {
         packed_bytes(self.channels * self.blocks(), SELECTOR_BITS)
     }

@@ -1,23 +1,21 @@
 //! The arithmetic of a job for encrypted readings: one block of pages, for all who wait at it.
 
+pub(super) mod matrices;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use lantern_encrypted_read::Prepared as Part;
-use lantern_protocol::{Bucket, Header, SignedDirectory};
-use lantern_subscription::encrypted::{Answers, Basis, Question, Run, Seed, Span};
-use lantern_subscription::frames::{MAX_NEWEST, Trouble};
+use lantern_encrypted_read::Shape;
+use lantern_protocol::answer::row_bytes;
+use lantern_protocol::{Bucket, SignedDirectory};
+use lantern_subscription::encrypted::{Answers, Basis, Question, Run, Seed, Span, Statement};
+use lantern_subscription::frames::Trouble;
 use lantern_subscription::partner_frames::{Halves, MAX_BATCH, MAX_FRAME_BYTES, ToFront};
 
 use super::job::{LinkId, Prepared, Reader};
-
-/// So many of a bucket's newest pages keep their matrices, which take 1.9 MB each in a city. The jobs that
-/// share a new page use them, and so does a phone that starts to follow.
-const KEPT_PAGES: usize = 2;
-/// Older ones that a following starts with stay until the next page. So starting again and again prepares none twice.
-const MOST_KEPT_PAGES: usize = MAX_NEWEST as usize + 1;
+use matrices::{Place, Ready};
 
 /// What all questions of one bucket and layout share. It goes with the last of them.
 pub(super) struct Ground {
@@ -25,10 +23,7 @@ pub(super) struct Ground {
     pub directory: SignedDirectory,
     bucket: Bucket,
     basis: OnceLock<Option<Basis>>,
-    newest: Mutex<BTreeMap<u64, (Header, Matrices)>>,
 }
-
-type Matrices = Arc<OnceLock<Vec<Part>>>;
 
 pub(super) struct Decoded {
     pub question: Question,
@@ -46,8 +41,8 @@ pub(super) struct Asker {
 
 pub(super) struct Block {
     pub pages: Range<u64>,
-    /// Whether its matrices are worth keeping.
-    pub is_new: bool,
+    /// For its matrices, if they are worth keeping.
+    pub kept: Option<Place>,
     pub readers: Vec<(Reader, Arc<Asker>)>,
     pub borrowed: BTreeMap<u64, Arc<Prepared>>,
 }
@@ -65,7 +60,6 @@ impl Ground {
             directory,
             bucket,
             basis: OnceLock::new(),
-            newest: Mutex::default(),
         })
     }
 
@@ -74,17 +68,11 @@ impl Ground {
         self.basis.get_or_init(basis).as_ref()
     }
 
-    /// A page that takes a void one's number has another header.
-    fn matrices(&self, header: Header) -> Matrices {
-        let mut newest = self.newest.lock().expect("nothing panics with the lock");
-        newest.retain(|number, it| *number != header.number.0 || it.0 == header);
-        let is_next = (newest.keys().next_back()).is_none_or(|it| *it < header.number.0);
-        let kept = (newest.entry(header.number.0)).or_insert((header, Arc::default()));
-        let matrices = kept.1.clone();
-        while newest.len() > if is_next { KEPT_PAGES } else { MOST_KEPT_PAGES } {
-            newest.pop_first();
-        }
-        matrices
+    /// What the matrices of so many pages take.
+    pub fn matrix_bytes(&self, pages: usize) -> usize {
+        let settings = &self.directory.settings;
+        let shape = Shape::new(settings.pace.into());
+        shape.map_or(0, |it| it.matrix_bytes(pages * row_bytes(settings)))
     }
 }
 
@@ -128,22 +116,8 @@ impl Block {
         pages: &[Arc<Prepared>],
         frames: &mut Vec<(LinkId, ToFront)>,
     ) -> Option<()> {
-        let ground = &self.readers.first()?.1.decoded.ground;
-        let certified = Vec::from_iter(pages.iter().map(|it| &it.page));
-        let run = Run::of(ground.basis()?, &pages[0].directory, &certified)?;
-        let slots = (self.readers.iter()).flat_map(|(_, it)| it.decoded.question.slots());
-        let slots = Vec::from_iter(slots);
-        let mut answers = Answers::new(slots.len());
-        if self.is_new {
-            let matrices = ground.matrices(certified[0].page.header);
-            for part in matrices.get_or_init(|| run.prepare().collect()) {
-                part.answer(&slots, &mut answers).ok()?;
-            }
-        } else {
-            answers = run.answer_slots(&slots)?;
-        }
-
-        let (statement, shared) = (run.statement(&answers.shared), Bytes::from(answers.shared));
+        let (span, statement, answers) = self.multiply(pages)?;
+        let shared = Bytes::from(answers.shared);
         let mut rest = &answers.own[..];
         let is_alike = |one: &(Reader, Arc<Asker>), other: &(Reader, Arc<Asker>)| {
             (one.0.0, one.1.slots()) == (other.0.0, other.1.slots())
@@ -163,15 +137,49 @@ impl Block {
                     });
                 let frame = match vouchers.collect() {
                     Some(vouchers) => ToFront::Vouchers {
-                        pages: run.span().numbers(),
+                        pages: span.numbers(),
                         vouchers,
                     },
-                    None => halves(run.span(), readers, (&shared, own)),
+                    None => halves(&span, readers, (&shared, own)),
                 };
                 frames.push((*link, frame));
             }
         }
         Some(())
+    }
+
+    fn multiply(&self, pages: &[Arc<Prepared>]) -> Option<(Span, Statement, Answers)> {
+        let ground = &self.readers.first()?.1.decoded.ground;
+        let certified = Vec::from_iter(pages.iter().map(|it| &it.page));
+        let run = || Run::of(ground.basis()?, &pages[0].directory, &certified);
+        let slots = (self.readers.iter()).flat_map(|(_, it)| it.decoded.question.slots());
+        let slots = Vec::from_iter(slots);
+        let is_whole = pages.len() == self.pages.clone().count();
+        let Some(place) = self.kept.as_ref().filter(|_| is_whole) else {
+            let run = run()?;
+            let answers = run.answer_slots(&slots)?;
+            return Some((run.span().clone(), run.statement(&answers.shared), answers));
+        };
+
+        let last = certified.last()?.page.header;
+        let mut place = place.lock().expect("nothing panics with the lock");
+        if place.as_ref().is_none_or(|it| it.last != last) {
+            let run = run()?;
+            let parts = Vec::from_iter(run.prepare());
+            let shared = Vec::from_iter(parts.iter().map(|it| it.shared())).concat();
+            *place = Some(Arc::new(Ready {
+                last,
+                span: run.span().clone(),
+                statement: run.statement(&shared),
+                parts,
+            }));
+        }
+        let (ready, mut answers) = (place.clone()?, Answers::new(slots.len()));
+        drop(place);
+        for part in &ready.parts {
+            part.answer(&slots, &mut answers).ok()?;
+        }
+        Some((ready.span.clone(), ready.statement, answers))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Which encrypted readings are answered together, and when.
 //!
 //! Preparing a page costs as much as answering dozens of phones from it, so all turns on having them meet.
-//! Followers meet at a new page by themselves. Fetches of recent pages are gathered for a moment. `scans` has
-//! the order of older ones.
+//! Followers meet at a new page by themselves. Those who start with earlier pages, and fetches of recent ones, are
+//! gathered for a moment. `scans` has the order of older ones.
 //!
 //! A reading is in one job at a time, so its runs stay in order however many threads take jobs.
 
@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use lantern_protocol::Bucket;
 
+use super::answering::matrices::Matrices;
 use super::answering::{Answered, Asker, Block};
 use super::client::{Opened, Reading};
 use super::job::{Job, Lane, Reader, Spot, Work};
@@ -24,6 +25,8 @@ const FETCHED_SLOTS: usize = 8192;
 /// A bucket's recent fetches begin together, no more often than this after the first few times.
 const GATHER_MS: u64 = 2000;
 const GATHERINGS_AT_ONCE: u64 = 4;
+/// The same for the followings that start with one published page. One question alone costs four times as much.
+const JOIN_MS: u64 = 200;
 /// One front's part of a gathering.
 const GATHERED_SLOTS: usize = 2048;
 
@@ -35,6 +38,11 @@ pub(super) struct Batches {
     fresh: VecDeque<Spot>,
     /// Each bucket's first page that has not been fresh.
     unseen: BTreeMap<Bucket, u64>,
+    /// For pages that have lately been due, when each will have had its time for that.
+    joins_from_ms: BTreeMap<Spot, u64>,
+    /// At the last review.
+    now_ms: u64,
+    matrices: Matrices,
     gathering: BTreeMap<Bucket, Gathering>,
     /// The buckets whose gathered fetches have begun, oldest first, and whether each has a job running.
     gathered: VecDeque<(Bucket, bool)>,
@@ -62,7 +70,11 @@ impl Batches {
             *unseen = page + 1;
             self.fresh.push_back(spot);
         } else if !self.fresh.contains(&spot) && !self.due.contains(&spot) {
-            self.due.push_back(spot);
+            let from_ms = self.joins_from_ms.entry(spot).or_insert(self.now_ms);
+            if *from_ms < self.now_ms + GATHERINGS_AT_ONCE * JOIN_MS {
+                *from_ms += JOIN_MS;
+                self.due.push_back(spot);
+            }
         }
     }
 
@@ -126,6 +138,10 @@ impl Partner {
     }
 
     pub(super) fn review_batches(&mut self) {
+        let (batches, now_ms) = (&mut self.batches, self.now.ms);
+        batches.now_ms = now_ms;
+        batches.joins_from_ms.retain(|_, it| *it > now_ms);
+        batches.matrices.review(now_ms);
         for bucket in Vec::from_iter(self.batches.gathering.keys().copied()) {
             self.begin_gathered(bucket);
         }
@@ -296,10 +312,12 @@ impl Partner {
             end: pages.end,
             readers: readers.iter().map(|it| it.0).collect(),
         };
+        let bytes = (readers.first()?.1.decoded.ground).matrix_bytes(pages.clone().count());
+        let worth = (bytes, self.batches.fresh.front() == Some(&spot));
         let block = Block {
+            kept: (self.batches.matrices).place((lane, bucket, &pages), worth, self.now.ms),
             borrowed: pages.clone().filter_map(borrowed).collect(),
             pages,
-            is_new: lane.follows(),
             readers,
         };
         Some(Job(Work::Answer(bucket, taken, block)))

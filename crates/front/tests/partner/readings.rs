@@ -155,6 +155,24 @@ fn dozers_who_wake_apart_are_gathered() {
 }
 
 #[test]
+fn followers_who_return_apart_get_their_first_pages_together_and_soon() {
+    let mut rig = Rig::new(8);
+    let phones = Vec::from_iter((0..40).map(|it| rig.open(it, &[7])));
+    rig.work();
+    for phone in &phones {
+        rig.read(phone, phone.number, 4..NO_END);
+        rig.work();
+        rig.wait(10);
+    }
+    rig.wait(200);
+    rig.work();
+    for phone in &phones {
+        assert_eq!(rig.runs(phone, phone.number), cut(&[4, 5, 6, 7, 8]));
+    }
+    assert!(rig.blocks.len() <= 4 * 8, "{:?}", rig.blocks);
+}
+
+#[test]
 fn a_scan_waits_for_new_pages_and_for_scans_that_more_want() {
     let mut rig = Rig::new(100);
     let phones = Vec::from_iter((0..3).map(|it| rig.open(it, &[7])));
