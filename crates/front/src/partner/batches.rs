@@ -25,8 +25,10 @@ const FETCHED_SLOTS: usize = 8192;
 /// A bucket's recent fetches begin together, no more often than this after the first few times.
 const GATHER_MS: u64 = 2000;
 const GATHERINGS_AT_ONCE: u64 = 4;
-/// The same for the followings that start with one published page. One question alone costs four times as much.
+/// The same for the followings that start with one published page. A question costs four times as much alone.
 const JOIN_MS: u64 = 200;
+/// So many jobs for lone questions waste about what preparing the page took.
+const JOINS_AT_ONCE: u64 = 64;
 /// One front's part of a gathering.
 const GATHERED_SLOTS: usize = 2048;
 
@@ -71,7 +73,7 @@ impl Batches {
             self.fresh.push_back(spot);
         } else if !self.fresh.contains(&spot) && !self.due.contains(&spot) {
             let from_ms = self.joins_from_ms.entry(spot).or_insert(self.now_ms);
-            if *from_ms < self.now_ms + GATHERINGS_AT_ONCE * JOIN_MS {
+            if *from_ms < self.now_ms + JOINS_AT_ONCE * JOIN_MS {
                 *from_ms += JOIN_MS;
                 self.due.push_back(spot);
             }
@@ -125,7 +127,7 @@ impl Partner {
     pub(super) fn queue(&mut self, reader: Reader, spot: Spot, goes_on: bool) {
         let (lane, bucket, _) = spot;
         if lane == Lane::EncryptedOld {
-            self.queue_scan(reader, spot);
+            self.queue_scan(reader, spot, goes_on);
             return;
         } else if !goes_on {
             let gathering = self.batches.gathering.entry(bucket).or_default();

@@ -155,21 +155,21 @@ fn dozers_who_wake_apart_are_gathered() {
 }
 
 #[test]
-fn followers_who_return_apart_get_their_first_pages_together_and_soon() {
+fn a_crowd_of_followers_who_return_apart_get_their_first_pages_together_and_soon() {
     let mut rig = Rig::new(8);
-    let phones = Vec::from_iter((0..40).map(|it| rig.open(it, &[7])));
+    let phones = Vec::from_iter((0..150).map(|it| rig.open(it, &[7])));
     rig.work();
     for phone in &phones {
-        rig.read(phone, phone.number, 4..NO_END);
+        rig.read(phone, phone.number, 6..NO_END);
         rig.work();
-        rig.wait(10);
+        rig.wait(5);
     }
     rig.wait(200);
     rig.work();
     for phone in &phones {
-        assert_eq!(rig.runs(phone, phone.number), cut(&[4, 5, 6, 7, 8]));
+        assert_eq!(rig.runs(phone, phone.number), cut(&[6, 7, 8]));
     }
-    assert!(rig.blocks.len() <= 4 * 8, "{:?}", rig.blocks);
+    assert!(rig.blocks.len() <= 2 * 70, "{:?}", rig.blocks);
 }
 
 #[test]
@@ -185,6 +185,35 @@ fn a_scan_waits_for_new_pages_and_for_scans_that_more_want() {
     assert!(rig.partner.take_job(Lane::EncryptedOld).is_none());
     rig.work();
     assert_eq!(rig.blocks, [100..101, 4..6, 8..10]);
+}
+
+#[test]
+fn spare_time_goes_to_a_short_backlog_and_then_to_the_oldest_until_it_has_had_a_turn() {
+    let mut rig = Rig::new(700);
+    let phones = Vec::from_iter((0..4).map(|it| rig.open(it, &[7])));
+    rig.work();
+    let mut tickets = 0..;
+    let mut fetch = |rig: &mut Rig, phone: usize, pages: Range<u64>| {
+        pages.for_each(|it| rig.read(&phones[phone], tickets.next().unwrap(), it..it + 1));
+    };
+    // These blocks depart 9 and 12 s into each turn of 192 s.
+    rig.wait(212_000 - rig.view.now_ms);
+    fetch(&mut rig, 0, 384..388);
+    rig.work();
+    let turns = [(300_000, [600, 384, 512]), (500_000, [600, 512, 384])];
+    for (at_ms, expected) in turns {
+        rig.wait(at_ms - rig.view.now_ms);
+        (1..3).for_each(|it| fetch(&mut rig, it, 512..516));
+        rig.wait(1000);
+        fetch(&mut rig, 0, 384..385);
+        fetch(&mut rig, 0, 388..391);
+        fetch(&mut rig, 3, 600..601);
+        rig.blocks.clear();
+        rig.work();
+        let mut order = Vec::from_iter(rig.blocks.iter().map(|it| it.start / 8 * 8));
+        order.dedup();
+        assert_eq!(order, expected, "{at_ms}");
+    }
 }
 
 #[test]
