@@ -1,12 +1,11 @@
 //! A question in the form that a relay multiplies.
 
-use aligned_vec::AVec;
 use pulp::{Scalar, Simd, WithSimd};
 
 use crate::bits::{pack, packed_bytes, unpack};
 use crate::error::Error;
 use crate::modular::{
-    Q_BITS, canonical, inverse_of_power_of_two, rounded, small, vectors, widened, zeros,
+    Q_BITS, canonical, inverse_of_power_of_two, rounded, small, vectors, widened,
 };
 use crate::processor::Processor;
 use crate::public::PublicHalves;
@@ -19,7 +18,7 @@ pub struct Question {
     /// That of the public halves.
     pub(crate) seed: [u8; 32],
     /// For each block, its inputs. They are scaled so that no transform of an answer needs a division.
-    pub(crate) inputs: AVec<i32>,
+    pub(crate) inputs: Vec<i32>,
 }
 
 impl Question {
@@ -67,17 +66,17 @@ impl Question {
 struct Decoding<'a>(Shape, &'a [u8]);
 
 impl WithSimd for Decoding<'_> {
-    type Output = AVec<i32>;
+    type Output = Vec<i32>;
 
     #[inline(always)]
-    fn with_simd<S: Simd>(self, simd: S) -> AVec<i32> {
+    fn with_simd<S: Simd>(self, simd: S) -> Vec<i32> {
         let Self(shape, bytes) = self;
         let (selector_bytes, key_bytes) = bytes.split_at(shape.selector_bytes());
         let (blocks, width) = (shape.blocks(), shape.padded_channels());
-        let mut inputs = zeros(blocks * shape.inputs());
+        let mut inputs = vec![0; blocks * shape.inputs()];
 
         let (mut selector, numbers) = (
-            zeros(blocks * width),
+            vec![0; blocks * width],
             unpack::<SELECTOR_BITS>(selector_bytes),
         );
         for (step, row) in selector.chunks_exact_mut(width).enumerate() {

@@ -78,7 +78,7 @@ fn multiply<S: Simd, const SLOTS: usize>(
     let numbers = numbers.first_chunk_mut::<SLOTS>().expect("it has room");
     for (out, inputs) in numbers.iter_mut().zip(tile.inputs) {
         for (out, line) in out.as_chunks_mut::<LINE>().0.iter_mut().zip(inputs) {
-            *out = line.map(f64::from);
+            *out = from_fn(|it| f64::from(line[it]));
         }
     }
     let (width, coming) = (strip_width::<S>(), tile.coming);

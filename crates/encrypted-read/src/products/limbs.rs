@@ -90,18 +90,20 @@ fn load(rows: &[[i32; BAND]], residues: usize, out: &mut [Row]) {
     );
     let half = _mm512_set1_epi32(1 << Q_BITS >> 1);
     let reduced = |it| minus_q_times(it, _mm512_srai_epi32::<24>(_mm512_add_epi32(it, half)));
-    let lines = residues.div_ceil(LINE);
-    for (pair, line) in (0..pairs).flat_map(|pair| (0..lines).map(move |line| (pair, line))) {
+    let (lows, rest) = out.split_at_mut(pairs);
+    let (highs, sums) = rest.split_at_mut(pairs);
+    for (pair, ((lows, highs), sums)) in lows.iter_mut().zip(highs).zip(sums).enumerate() {
         let row = |nth| rows.get(2 * pair + nth).unwrap_or(&[0; BAND]);
-        let small = |nth| reduced(reduced(cast(row(nth).as_chunks::<LINE>().0[line])));
-        for (limb, it) in limbs([small(0), small(1)], in_turn).into_iter().enumerate() {
-            out[limb * pairs + pair][line] = it;
+        for line in 0..if residues > LINE { 2 } else { 1 } {
+            let small = |nth| reduced(reduced(cast(row(nth).as_chunks::<LINE>().0[line])));
+            [lows[line], highs[line], sums[line]] = limbs([small(0), small(1)], in_turn);
         }
     }
     if has_quarter(residues) {
-        for rows in cast_slice_mut::<_, [i32; BAND]>(out).chunks_exact_mut(QUARTER) {
-            let quarters: [_; LINE] = from_fn(|it| rows[it % QUARTER][LINE + it / QUARTER]);
-            rows[0][LINE..].copy_from_slice(&quarters);
+        let by_residue: [_; LINE] = from_fn(|it| (it % QUARTER * QUARTER + it / QUARTER) as i32);
+        for rows in out.as_chunks_mut::<QUARTER>().0 {
+            let firsts: [_; QUARTER] = from_fn(|it| _mm512_castsi512_si128(rows[it][1]));
+            rows[0][1] = _mm512_permutexvar_epi32(cast(by_residue), cast(firsts));
         }
     }
 }
@@ -123,7 +125,12 @@ fn multiply<const SLOTS: usize>(
         .0;
     let numbers = numbers.first_chunk_mut::<LIMBS>().expect("it has room");
     for (slot, inputs) in tile.inputs.iter().enumerate() {
-        let [lows, highs, sums] = (numbers.each_mut()).map(|it| cast_slice_mut(&mut it[slot]));
+        let [lows, highs, sums] = &mut *numbers;
+        let (lows, highs) = (
+            cast_slice_mut(&mut lows[slot]),
+            cast_slice_mut(&mut highs[slot]),
+        );
+        let sums = cast_slice_mut(&mut sums[slot]);
         for (((lines, low), high), sum) in inputs.chunks(2).zip(lows).zip(highs).zip(sums) {
             let lines = [cast(lines[0]), cast(lines[lines.len() - 1])];
             [*low, *high, *sum] = limbs(lines, from_fn(|it| 2 * it as i16));
@@ -154,10 +161,10 @@ fn add_band<const SLOTS: usize, const WIDTH: usize>(
     numbers: &[[[i32; PAIRS]; SLOTS]; LIMBS],
 ) {
     let pairs = factors.len() / LIMBS;
-    let [lows, highs, boths] =
-        [0, 1, 2].map(|it| (&factors[it * pairs..][..pairs], &numbers[it], coming[it]));
-    let (lows, highs) = (totals::<SLOTS, WIDTH>(lows), totals::<SLOTS, WIDTH>(highs));
-    let boths = totals::<SLOTS, WIDTH>(boths);
+    let limb = |it: usize| {
+        totals::<SLOTS, WIDTH>(&factors[it * pairs..][..pairs], &numbers[it], coming[it])
+    };
+    let (lows, highs, boths) = (limb(0), limb(1), limb(2));
     for slot in 0..SLOTS {
         let sums = sums[slot * stride + first..].as_chunks_mut::<LINE>().0;
         for (line, sums) in sums[..WIDTH].iter_mut().enumerate() {
@@ -170,7 +177,9 @@ fn add_band<const SLOTS: usize, const WIDTH: usize>(
 #[inline(never)]
 #[target_feature(enable = "avx512vnni,avx512bw,avx512vl")]
 fn totals<const SLOTS: usize, const WIDTH: usize>(
-    (rows, numbers, coming): (&[Row], &[[i32; PAIRS]; SLOTS], Coming),
+    rows: &[Row],
+    numbers: &[[i32; PAIRS]; SLOTS],
+    coming: Coming,
 ) -> [[__m512i; WIDTH]; SLOTS] {
     let mut totals = [[_mm512_setzero_si512(); WIDTH]; SLOTS];
     for (nth, rows) in (0..PAIRS / QUARTER).zip(rows.as_chunks::<QUARTER>().0) {
@@ -209,8 +218,12 @@ fn add_quarter<const SLOTS: usize>(
         }
         *out = totals;
     }
+    let [lows, highs, boths] = &totals;
     for slot in 0..SLOTS {
-        let it = added(_mm512_setzero_si512(), totals.each_ref().map(|it| it[slot]));
+        let it = added(
+            _mm512_setzero_si512(),
+            [lows[slot], highs[slot], boths[slot]],
+        );
         let it = _mm512_add_epi32(it, _mm512_shuffle_epi32::<_MM_PERM_CDAB>(it));
         let it = _mm512_add_epi32(it, _mm512_shuffle_epi32::<_MM_PERM_BADC>(it));
         let sums = &mut tile.sums[slot * tile.stride + first..]

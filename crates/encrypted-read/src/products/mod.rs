@@ -7,6 +7,7 @@ mod floats;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod limbs;
 
+use std::array::from_fn;
 use std::ops::Range;
 
 use aligned_vec::AVec;
@@ -162,8 +163,8 @@ impl<'a> Step<'a> {
         let inputs = |it: &'a Question| it.inputs[self.inputs.clone()].as_chunks().0;
         let coming = |nth| rest.get(nth).copied().unwrap_or(questions[nth]);
         Some(Tile {
-            inputs: questions.map(inputs),
-            coming: std::array::from_fn(|nth| inputs(coming(nth)).as_ptr()),
+            inputs: from_fn(|nth| inputs(questions[nth])),
+            coming: from_fn(|nth| inputs(coming(nth)).as_ptr()),
             stride: self.stride,
             sums: (self.sums).split_off_mut(..self.sums.len().min(SLOTS * self.stride))?,
         })
@@ -208,8 +209,6 @@ impl WithSimd for Finishing<'_, '_> {
 
 #[cfg(test)]
 mod tests {
-    use aligned_vec::avec;
-
     use super::*;
     use crate::modular::{Q, canonical};
 
@@ -225,7 +224,7 @@ mod tests {
         for (&left, &right) in largest.iter().flat_map(|it| largest.iter().zip([it; 16])) {
             let question = Question {
                 seed: [0; 32],
-                inputs: avec![right; shape.blocks() * shape.inputs()],
+                inputs: vec![right; shape.blocks() * shape.inputs()],
             };
             let exact = i64::from(left) * i64::from(right) * TERMS as i64;
             for (name, processor) in Processor::all() {
