@@ -27,8 +27,7 @@ const GATHER_MS: u64 = 2000;
 const GATHERINGS_AT_ONCE: u64 = 4;
 /// The same for the followings that start with one published page. A question costs four times as much alone.
 const JOIN_MS: u64 = 200;
-/// So many jobs for lone questions waste about what preparing the page took.
-const JOINS_AT_ONCE: u64 = 64;
+const JOINS_AT_ONCE: u64 = 8;
 /// One front's part of a gathering.
 const GATHERED_SLOTS: usize = 2048;
 

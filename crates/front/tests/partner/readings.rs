@@ -157,19 +157,19 @@ fn dozers_who_wake_apart_are_gathered() {
 #[test]
 fn a_crowd_of_followers_who_return_apart_get_their_first_pages_together_and_soon() {
     let mut rig = Rig::new(8);
-    let phones = Vec::from_iter((0..150).map(|it| rig.open(it, &[7])));
+    let phones = Vec::from_iter((0..40).map(|it| rig.open(it, &[7])));
     rig.work();
     for phone in &phones {
         rig.read(phone, phone.number, 6..NO_END);
         rig.work();
-        rig.wait(5);
+        rig.wait(10);
     }
     rig.wait(200);
     rig.work();
     for phone in &phones {
         assert_eq!(rig.runs(phone, phone.number), cut(&[6, 7, 8]));
     }
-    assert!(rig.blocks.len() <= 2 * 70, "{:?}", rig.blocks);
+    assert!(rig.blocks.len() <= 2 * 12, "{:?}", rig.blocks);
 }
 
 #[test]

@@ -384,10 +384,13 @@ fn waiting_questions_hold_up_no_page_and_networks_take_turns() {
     assert_eq!(served.hear(shard), pages([1]));
     // Questions that are recalled together come back in any order.
     (0..window + 4).for_each(|_| write_one(shard));
+    // A crowd's first pages are gathered for so long.
+    shard.wait(200);
     assert_eq!(other.hear(shard), pages([1]));
     while !shard.unwritten.is_empty() {
         write_one(shard);
     }
+    shard.wait(200);
     (crowd.iter()).for_each(|it| assert_eq!(it.hear(shard), pages(0..2)));
 }
 
