@@ -172,6 +172,17 @@ impl Shape {
         (1..=self.records).take_while(fits).count()
     }
 
+    /// How many of its records to put in a run from `cell`, so that the fewest wait for its last column. The others
+    /// then get a run of their own, which ends in that same column. It is all of them if that has no room for a second text.
+    pub fn first_of_two(self, cell: usize, layout: Layout) -> usize {
+        let columns = |records, cell| Self { records, ..self }.columns(cell, layout);
+        let all = self.columns(cell, layout);
+        let ends_in_time = |first: &usize| columns(*first, cell) + columns(1, 0) <= all;
+        let first = (1..self.records).rfind(ends_in_time);
+        (first.filter(|it| columns(*it, cell) + columns(self.records - it, 0) <= all))
+            .unwrap_or(self.records)
+    }
+
     /// This whole run if it fits so many columns. Otherwise the shortest that leaves a rest, if that fits.
     pub fn within(self, columns: usize, cell: usize, layout: Layout) -> Option<Self> {
         let room = columns * layout.payload_bytes();

@@ -235,3 +235,33 @@ fn a_list_that_was_held_up_for_long_goes_back_to_long_runs() {
         "{taken} columns, against {unbroken}"
     );
 }
+
+/// How many each page saves, when these many get one short text, and `then` is queued behind.
+fn saved_by_page(members: usize, then: Option<Content>) -> Vec<usize> {
+    let mut world = World::new(1, members);
+    world.push(&content(1, "The lift is out."), Priority::Bulk, 0..members);
+    then.inspect(|it| world.push(it, Priority::Bulk, [0]));
+    let pages = std::iter::from_fn(|| (!world.writer.is_empty()).then(|| world.step().len()));
+    let saved = Vec::from_iter(pages);
+    assert_eq!(
+        (world.have(1), world.shown()),
+        (members, saved.iter().sum())
+    );
+    saved
+}
+
+#[test]
+fn a_list_is_cut_so_that_few_wait_for_its_last_column_and_nobody_waits_longer() {
+    assert_eq!(saved_by_page(36, None), [0, 0, 34, 2]);
+    let alert = Alert::new(content(1, "The lift is out.")).unwrap();
+    for members in 1..=64 {
+        let whole = alert.estimated_columns(members, stream(204));
+        assert_eq!(saved_by_page(members, None).len(), whole, "{members}");
+    }
+}
+
+#[test]
+fn a_list_stays_whole_if_another_alert_wants_the_room_in_its_last_column() {
+    let then = content(2, "So is the boiler.");
+    assert_eq!(saved_by_page(36, Some(then)), [0, 0, 0, 37]);
+}

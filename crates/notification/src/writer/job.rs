@@ -138,7 +138,14 @@ impl Job {
     }
 
     /// Takes as many from the queue as fit a run. Each sees her place in it, which must not tell her who else is there.
-    pub fn cut(&mut self, columns: usize, layout: Layout, rng: &mut impl CryptoRng) -> Batch {
+    ///
+    /// If the run would start at `spare_from`, and nothing else wants the room in its last column, it may be [cut early](Shape::first_of_two).
+    pub fn cut(
+        &mut self,
+        (columns, spare_from): (usize, Option<usize>),
+        layout: Layout,
+        rng: &mut impl CryptoRng,
+    ) -> Batch {
         let mut pseudonyms = 0;
         let is_provable = |it: &&Recipient| {
             pseudonyms += if it.is_cohort() { COHORT_MEMBERS } else { 1 };
@@ -146,7 +153,17 @@ impl Job {
         };
         let next = (self.queue.iter()).take(self.most_records.unwrap_or(usize::MAX));
         let all = self.cargo.shape(next.take_while(is_provable).count());
-        let count = all.most_records(columns, layout).max(1);
+        let mut count = all.most_records(columns, layout).max(1);
+        if let Some(cell) = spare_from
+            && count == self.queue.len()
+            && all.columns(cell, layout) <= columns
+            && !self.queue.iter().any(Recipient::is_cohort)
+        {
+            count = all.first_of_two(cell, layout);
+            if count < self.queue.len() {
+                self.queue.make_contiguous().shuffle(rng);
+            }
+        }
         let mut recipients = Vec::from_iter(self.queue.drain(..count));
         if matches!(self.cargo, Cargo::Alert(_)) {
             recipients.shuffle(rng);

@@ -168,7 +168,9 @@ impl Writer {
                 Some(_) if cell > 0 => break false,
                 Some((head, cursor)) => (cursor.next_end(layout), Step::GoOn(head.clone().into())),
                 None if batch.1 == UNCUT => {
-                    self.cut(batch.0, rng);
+                    // Several columns of one turn come in one page, so nobody would gain.
+                    let is_spare = turn.lanes == 1 && self.unsent(&heads).last() == Some(batch);
+                    self.cut(batch.0, is_spare.then_some(cell), rng);
                     continue;
                 }
                 None => match self.shape(batch, cell) {
@@ -189,12 +191,12 @@ impl Writer {
         (!planned.is_empty()).then_some((planned, has_room))
     }
 
-    fn cut(&mut self, order: Order, rng: &mut impl CryptoRng) {
+    fn cut(&mut self, order: Order, spare_from: Option<usize>, rng: &mut impl CryptoRng) {
         let (columns, layout) = (
             self.jobs[&order].columns(self.spacing, self.layout),
             self.layout,
         );
-        let batch = self.job_mut(order).cut(columns, layout, rng);
+        let batch = self.job_mut(order).cut((columns, spare_from), layout, rng);
         self.serial += 1;
         self.batches.insert((order, self.serial), batch);
     }
