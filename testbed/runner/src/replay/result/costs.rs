@@ -69,9 +69,15 @@ pub fn partner_bytes_per_s(relays: &[Load], phones: usize) -> Option<f64> {
 }
 
 /// A relay's mean Mbit/s, with the part that so many phones caused scaled up to a full share of them.
-pub fn full_share_mbit_per_s(relays: &[Load], phones: f64) -> Option<f64> {
-    let fixed = Uplink::new(relays, |it| it.mesh)?.mean;
-    let for_phones = Uplink::new(relays, |it| it.all)?.mean - fixed;
+/// What all following agents read does not grow with the phones.
+pub fn full_share_mbit_per_s(
+    relays: &[Load],
+    phones: f64,
+    followers_bytes_per_s: f64,
+) -> Option<f64> {
+    let for_followers = followers_bytes_per_s * 8e-6 / relays.len() as f64;
+    let fixed = Uplink::new(relays, |it| it.mesh)?.mean + for_followers;
+    let for_phones = (Uplink::new(relays, |it| it.all)?.mean - fixed).max(0.0);
     Some(fixed + for_phones * (PHONES_PER_RELAY * relays.len() as u64) as f64 / phones)
 }
 
@@ -109,8 +115,9 @@ mod tests {
         };
         let relays = [ran, ran, Load::default()];
         assert_eq!(partner_bytes_per_s(&relays, 30).unwrap().round(), 300.0);
-        assert_eq!(full_share_mbit_per_s(&relays, 30.0).unwrap().round(), 141.0);
-        assert_eq!(full_share_mbit_per_s(&[], 30.0), None);
+        let scaled = |followers| full_share_mbit_per_s(&relays, 30.0, followers).map(f64::round);
+        assert_eq!([0.0, 9_000.0].map(scaled), [Some(141.0), Some(41.0)]);
+        assert_eq!(full_share_mbit_per_s(&[], 30.0, 0.0), None);
     }
 
     #[test]

@@ -175,6 +175,10 @@ impl<'a> Evidence<'a> {
         };
         let average_phones =
             costs::as_average_members(workload, live, settings.buckets.into(), cost);
+        // Each reads every page of her bucket whole.
+        let followers = BTreeSet::from_iter(workload.follows.iter().map(|it| it.0)).len();
+        let followers_bytes_per_s =
+            followers as f64 * lantern_protocol::costs::whole_bytes_a_day(settings) / 86_400.0;
         let agent_traffic = |&(id, [offer_bytes_per_s, receipt_bytes_per_s]): &(Id, [f64; 2])| {
             let traffic = AgentTraffic {
                 members: workload.roster(id).len(),
@@ -256,7 +260,11 @@ impl<'a> Evidence<'a> {
             agent_cores: agent_loads.iter().map(Load::cores).sum(),
             relay_mesh_mbit_per_s: Uplink::new(self.relays, |it| it.mesh),
             relay_mbit_per_s: Uplink::new(self.relays, |it| it.all),
-            relay_full_share_mbit_per_s: costs::full_share_mbit_per_s(self.relays, average_phones),
+            relay_full_share_mbit_per_s: costs::full_share_mbit_per_s(
+                self.relays,
+                average_phones,
+                followers_bytes_per_s,
+            ),
             relay_page_bytes_per_s: logs.held_bytes as f64 * 1000.0
                 / (duration_ms.max(1) * directory.relays.len() as u64) as f64,
             agent_traffic: rates.map(agent_traffic).collect(),
