@@ -7,12 +7,15 @@ use crate::store::Store;
 
 /// Longer than a citywide alert takes.
 const POSTPONEMENT: Duration = Duration::from_secs(300);
+/// So many unsaved notifications are a surge.
+const SURGE: u64 = 1_000;
 
 #[derive(Default)]
 pub struct Compaction {
     /// Something has been erased, of which pieces may be left in the file.
     pub is_wanted: bool,
     pub not_before: Option<Instant>,
+    has_given_way: bool,
 }
 
 impl Compaction {
@@ -23,6 +26,16 @@ impl Compaction {
     /// Nothing is sealed while it runs, so it lets what a start has found queued go first.
     pub fn postpone(&mut self, clock: &Clock) {
         self.not_before = Some(clock.instant() + POSTPONEMENT);
+    }
+
+    /// The signers rest between two pages of a surge, and the next must not wait. It gives way once, so that a run of
+    /// surges does not keep erased rows in the file.
+    pub fn gives_way(&mut self, queued: u64, clock: &Clock) -> bool {
+        self.has_given_way = queued >= SURGE && !self.has_given_way;
+        if self.has_given_way {
+            self.postpone(clock);
+        }
+        self.has_given_way
     }
 
     /// Alerts wait while it runs, so it takes a thousandth of the time at most. It needs room for a

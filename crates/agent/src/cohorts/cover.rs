@@ -5,7 +5,6 @@
 
 use lantern_notification::CohortKey;
 use lantern_sending::Channel;
-use roaring::RoaringBitmap;
 
 use super::{Cohort, Cohorts, LIFETIME_MS, Label};
 
@@ -14,17 +13,18 @@ const LEAST_GAIN: usize = 2;
 
 impl Cohorts {
     /// Few cohorts of `channel` that lie wholly within `people` and reach most of them, each with
-    /// the members whom no earlier one reaches. Those are taken out of `people`.
+    /// the members whom no earlier one reaches. Those are taken out of `people`, who are in rising order.
     pub fn cover(
         &self,
         channel: Channel,
-        people: &mut RoaringBitmap,
+        people: &mut Vec<u32>,
         now_ms: u64,
     ) -> Vec<(&Cohort, Vec<u32>)> {
+        let place = |member: &u32| people.binary_search(member).ok();
         let mut usable = Vec::from_iter(self.in_channel(channel).filter(|it| {
             it.is_delivered()
                 && now_ms < it.made_ms + LIFETIME_MS
-                && it.members.iter().all(|member| people.contains(*member))
+                && it.members.iter().all(|member| place(member).is_some())
         }));
         // An audience's cohorts never overlap, so the widest audience goes first, and whole.
         let mut sizes = std::collections::BTreeMap::<Label, usize>::new();
@@ -34,15 +34,17 @@ impl Cohorts {
         usable.sort_by_key(|it| {
             std::cmp::Reverse((sizes.get(&it.label).copied(), it.label, it.members.len()))
         });
-        let mut chosen = Vec::new();
+        let (mut chosen, mut is_reached) = (Vec::new(), vec![false; people.len()]);
         for cohort in usable {
-            let members = cohort.members.iter().copied();
-            let gained = Vec::from_iter(members.filter(|it| people.contains(*it)));
+            let places = cohort.members.iter().filter_map(place);
+            let gained = Vec::from_iter(places.filter(|it| !is_reached[*it]));
             if gained.len() >= LEAST_GAIN {
-                gained.iter().for_each(|it| _ = people.remove(*it));
-                chosen.push((cohort, gained));
+                gained.iter().for_each(|it| is_reached[*it] = true);
+                chosen.push((cohort, gained.into_iter().map(|it| people[it]).collect()));
             }
         }
+        let mut is_reached = is_reached.into_iter();
+        people.retain(|_| is_reached.next() == Some(false));
         chosen
     }
 

@@ -57,10 +57,10 @@ impl Book {
 
     /// The cohorts' records, and the own records, that an alert to `people` needs before it is shown.
     fn records(&self, people: impl IntoIterator<Item = u32>) -> (usize, u64) {
-        let mut people = RoaringBitmap::from_iter(people);
+        let mut people = Vec::from_iter(RoaringBitmap::from_iter(people));
         (
             self.cohorts.cover(CHANNEL, &mut people, self.now_ms).len(),
-            people.len(),
+            people.len() as u64,
         )
     }
 }
@@ -130,12 +130,12 @@ fn churn_leaves_no_more_cohorts_than_an_audience_needs_and_never_covers_a_strang
         let due = book.due(DELAY);
         book.deliver(&due);
         book.now_ms += 60_000;
-        let mut left = RoaringBitmap::from_iter(people.iter().copied());
+        let mut left = Vec::from_iter(people.iter().copied());
         let cohorts = book.cohorts.cover(CHANNEL, &mut left, book.now_ms);
         let covered = Vec::from_iter(cohorts.iter().flat_map(|it| &it.0.members));
         assert!(covered.iter().all(|it| people.contains(it)));
         let gained: usize = cohorts.iter().map(|it| it.1.len()).sum();
-        assert_eq!(gained + left.len() as usize, people.len());
+        assert_eq!(gained + left.len(), people.len());
     }
     book.cohorts.handle_reset();
     while book.settle(0, people.clone()) > 0 {}

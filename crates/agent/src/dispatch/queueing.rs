@@ -37,20 +37,22 @@ impl Dispatch {
         }
         let channels =
             self.measured_or_alike(books, alert, self.recipients(books, number, alert))?;
-        let members = channels
-            .values()
-            .flat_map(|it| it.values())
-            .flat_map(|it| &it.members);
+        let members = (channels.iter().flat_map(|it| &it.1)).flat_map(|it| &it.1.members);
         (books.outbox.doubts).handle_cohorts(number, members.map(|it| it.person).collect());
         let (place, texts_each) = (self.place(number), alert.all_texts().count());
-        for (channel, texts) in channels {
+        for (channel, mut parts) in channels {
             pace();
-            let mut parts = Vec::from_iter(texts);
-            // Those who may have a wrong text need it sooner than those who have none.
             // Whole rosters wait behind each following agent.
-            parts.sort_by_key(|it| {
-                let is_followers = alert.followers_text() == Some(it.0 % texts_each);
-                (!is_followers, alert.corrected_in(it.0).is_none())
+            // Those who may have a wrong text need it sooner than those who have none.
+            // Among the rest, the sum of the waits is least if the fewest bytes for each reader go first.
+            parts.sort_by_key(|(part, it)| {
+                let is_followers = alert.followers_text() == Some(part % texts_each);
+                let bytes_each = it.bytes[0] as usize / (it.members.len() + it.others.len());
+                (
+                    !is_followers,
+                    alert.corrected_in(*part).is_none(),
+                    bytes_each,
+                )
             });
             let parts = parts.into_iter().map(|(_, it)| Recipients { place, ..it });
             (self.sender).enqueue((alert.id, alert.priority()), channel, parts);
@@ -80,7 +82,7 @@ impl Dispatch {
         }
         let class = alert.text.len() / LENGTH_CLASS_BYTES;
         if let Some(&bytes) = self.letter_bytes.get(&class) {
-            for (_, it) in channels.values_mut().flatten() {
+            for (_, it) in channels.iter_mut().flat_map(|it| &mut it.1) {
                 (it.bytes, it.text_bytes) = ([bytes, 0], bytes);
             }
             return Ok(channels);
@@ -88,8 +90,8 @@ impl Dispatch {
         let channels = self.measured(books, alert, channels)?;
         (self.letter_bytes).extend(
             channels
-                .values()
-                .flatten()
+                .iter()
+                .flat_map(|it| &it.1)
                 .map(|(_, it)| (class, it.bytes[0])),
         );
         Ok(channels)

@@ -1,7 +1,5 @@
 //! When an alert will have gone, by what is queued ahead of it and the paces that are announced.
 
-use std::collections::BTreeMap;
-
 use lantern_notification::{AlertId, Layout};
 use lantern_sending::{Arrangement, Load, Pace};
 
@@ -60,8 +58,8 @@ pub fn estimate_ms(
     let (settings, sender) = (dispatch.settings(), &dispatch.sender);
     let round_ms = u64::from(settings.round_ms);
     let until_sent_ms = alert.send_ms.saturating_sub(books.clock.now_ms());
-    let in_channel = |(channel, texts): (_, BTreeMap<_, _>)| {
-        let texts = Vec::from_iter(texts.into_values());
+    let in_channel = |(channel, texts): (_, sending::Parts)| {
+        let texts = Vec::from_iter(texts.into_iter().map(|it| it.1));
         let load = sender.load_of_new(channel, (alert.priority(), &texts), replaces);
         let [alone, behind] =
             [load.own, load.own + load.ahead].map(|it| sender.pace().wait_ms(it).unwrap_or(0));
@@ -136,8 +134,8 @@ fn columns_under(
     let fullest = sending::fullest(alert, &books.roster, arrangement);
     let channels = dispatch.measured(books, alert, fullest)?;
     let bytes = channels
-        .values()
-        .map(|it| sending::bytes(it).iter().sum::<usize>());
+        .iter()
+        .map(|it| sending::bytes(&it.1).iter().sum::<usize>());
     let payload_bytes = Layout::of(dispatch.settings()).payload_bytes();
     Ok(bytes.max().unwrap_or(0).div_ceil(payload_bytes) as u64)
 }

@@ -189,7 +189,8 @@ fn invitations_of(books: &Books, invited: &[Invited]) -> Result<Vec<(String, u64
 }
 
 pub fn enrol(dispatch: &mut Dispatch, books: &mut Books, all: Vec<Enrolment>) -> Result<()> {
-    let device = books.listing.device.clone();
-    let enrol = |edit: &mut Edit| all.into_iter().try_for_each(|it| edit.enrol(it, &device));
+    let (device, floors) = (books.listing.device.clone(), books.ratchet.floors.clone());
+    let enrol =
+        |edit: &mut Edit| (all.into_iter()).try_for_each(|it| edit.enrol(it, &device, &floors));
     editing::edit(dispatch, books, enrol)
 }

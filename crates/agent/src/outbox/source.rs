@@ -7,6 +7,7 @@ use std::sync::Arc;
 use lantern_notification::{Alert, Content, Fields, Layout, Pair};
 use lantern_sending::{Batch, Exposure, Notification};
 use parking_lot::Mutex;
+use roaring::RoaringBitmap;
 
 use super::alert::State;
 use super::merge::Template;
@@ -35,6 +36,8 @@ pub struct Source<'a> {
     store: Arc<Mutex<&'a mut Store>>,
     /// The rows that were read for this signer before it began.
     ahead: Option<SealedRows<rows::Entry>>,
+    /// As in the outbox, to be read with no lock.
+    merging: Arc<RoaringBitmap>,
     roster: &'a Roster,
     layout: Layout,
     too_soon: Option<TooSoon>,
@@ -81,12 +84,10 @@ impl lantern_sending::Source for Source<'_> {
                 () if is_notice => batches.extend(self.notices(run, &content)?),
                 () if merge => batches.extend(self.merged((number, text), run, &content)?),
                 () => {
-                    let pairs = self
-                        .enrolled(run)?
-                        .into_iter()
-                        .map(|(it, (_, pair))| (it, pair));
+                    let pairs =
+                        (run.iter()).filter_map(|it| Some((*it, self.roster.pair(it.person)?)));
                     let pairs = pairs.filter(|(it, pair)| !self.hold_if_stranded(*it, pair));
-                    let pairs = pairs.map(|(it, pair)| (it.into(), pair));
+                    let pairs = pairs.map(|(it, pair)| (it.into(), pair.clone()));
                     let alert = match is_shared {
                         true => self.encoded((number, text), || encode(content).map(Some))?,
                         false => Some(encode(content)?),
@@ -99,10 +100,7 @@ impl lantern_sending::Source for Source<'_> {
     }
 
     fn pair(&self, person: u32) -> Result<Option<Pair>> {
-        match self.roster.bucket(person) {
-            Some(_) => unless_damaged(rows::pair(&self.store.lock(), person)),
-            None => Ok(None),
-        }
+        Ok(self.roster.pair(person).cloned())
     }
 }
 
@@ -113,8 +111,9 @@ impl<'a> Source<'a> {
         roster: &'a Roster,
         layout: Layout,
     ) -> Self {
-        let too_soon = outbox.too_soon;
+        let (too_soon, merging) = (outbox.too_soon, outbox.merging.clone().into());
         Self {
+            merging,
             outbox: Arc::new(outbox.into()),
             store: Arc::new(store.into()),
             ahead: None,
@@ -124,15 +123,18 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// A source that has read the rows of the first of these already.
+    /// A source that has read the rows of the first of these already, if their alert is merged.
     pub fn with_rows_of<'n>(
         &self,
         upcoming: impl Iterator<Item = &'n Notification>,
     ) -> Result<Self> {
-        let people = (upcoming.take(BATCH_RECIPIENTS + LEAST_MERGED)).map(|it| it.person);
-        let people = people.filter(|it| self.roster.enrolled().contains(*it));
+        let mut upcoming = upcoming.take(BATCH_RECIPIENTS + LEAST_MERGED).peekable();
+        let is_merged = (upcoming.peek()).is_some_and(|it| self.merging.contains(it.alert));
+        let people =
+            (upcoming.map(|it| it.person)).filter(|it| self.roster.enrolled().contains(*it));
         Ok(Self {
-            ahead: Some(self.store.lock().fetch(people)?),
+            ahead: (is_merged.then(|| self.store.lock().fetch(people))).transpose()?,
+            merging: self.merging.clone(),
             outbox: self.outbox.clone(),
             store: self.store.clone(),
             ..*self

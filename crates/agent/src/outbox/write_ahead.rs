@@ -11,12 +11,12 @@ use crate::error::Result;
 use crate::roster::Roster;
 use crate::store::Store;
 
-/// The fewest of each channel who are written ahead at a time. A roster of 2,000 then takes one sync.
-const LEAST_AHEAD: usize = 20;
+/// Each channel is written ahead by a multiple of so many. A roster of 2,000 then takes one sync.
+const STEP_AHEAD: usize = 20;
 
 impl Outbox {
-    /// Puts on disk that these may have their alerts. Channels move at about one pace, so as many of
-    /// every other channel go with them, and a round costs about one sync.
+    /// Puts on disk that these may have their alerts. Channels move at about one pace, so all who are as far up
+    /// any other channel go with them, and a round costs about one sync.
     pub fn write_ahead(
         &mut self,
         store: &Store,
@@ -38,15 +38,16 @@ impl Outbox {
             if alert.is_notice || is_written || !alert.is_open() {
                 continue;
             }
-            if cohorts.is_empty() {
-                let depths = roster.channels_of(&people).into_iter().map(|it| it.1.len());
-                let depth = depths.fold(LEAST_AHEAD, usize::max);
-                let channels = roster.channels_of(alert.unsaved()).into_iter();
-                people |=
-                    RoaringBitmap::from_iter(channels.flat_map(|it| it.1.into_iter().take(depth)));
-            } else {
-                // Cohorts show it to nearly everyone in one round.
+            // Cohorts show it to nearly everyone in one round.
+            if !cohorts.is_empty() || alert.unsaved().len() <= STEP_AHEAD as u64 {
                 people = alert.unsaved().clone();
+            } else {
+                let ranked = roster.with_ranks(alert.unsaved());
+                let ranks = ranked.iter().filter(|it| people.contains(it.0));
+                let depth =
+                    (ranks.map(|it| it.1).fold(0, usize::max) + 1).next_multiple_of(STEP_AHEAD);
+                let ahead = ranked.iter().filter(|it| it.1 < depth).map(|it| it.0);
+                people |= RoaringBitmap::from_sorted_iter(ahead).expect("they rise");
             }
             self.change(store, number, |alert| {
                 alert.progress(|it| it.unsure |= people)
@@ -147,9 +148,15 @@ impl Outbox {
             let alert = self.get(store, number)?;
             let places = cohorts.iter().map(|it| (it.0, alert.part_of(it.1)));
             let (places, unsaved) = (BTreeSet::from_iter(places), alert.unsaved());
+            // A receipt names a few buckets, which rules most people out cheaply.
+            let buckets =
+                RoaringBitmap::from_iter(places.iter().map(|it| u32::from(it.0.bucket.0)));
             // The channel of a phone that has just been cut off is no longer known.
             let is_there = |it: &u32| {
-                (roster.channel(*it)).is_none_or(|at| places.contains(&(at, alert.part_of(*it))))
+                roster.channel(*it).is_none_or(|at| {
+                    buckets.contains(at.bucket.0.into())
+                        && places.contains(&(at, alert.part_of(*it)))
+                })
             };
             let keyed = keyed.map(|it| it & unsaved);
             let all = keyed

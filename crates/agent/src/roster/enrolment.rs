@@ -39,10 +39,16 @@ pub struct Joined {
 
 impl Edit<'_> {
     /// For a program that plays both sides, so no phone is told.
-    pub fn enrol(&mut self, enrolment: Enrolment, device: &SigningKey) -> Result<()> {
+    pub fn enrol(
+        &mut self,
+        enrolment: Enrolment,
+        device: &SigningKey,
+        floors: &Floors,
+    ) -> Result<()> {
         let Enrolment { id, mut pair } = enrolment;
         let bound = pair.bind_as_organizer(device);
         bound.map_err(|error| Error::Invalid(format!("{id:?}: {error}")))?;
+        floors.apply_to_new(self.roster.bucket_of(&pair), &mut pair);
         let (number, _) = self.find_or_add(&Person::with_id(id))?;
         self.check_willing(number)?;
         self.record(number)?.follows = false;

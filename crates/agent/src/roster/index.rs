@@ -1,9 +1,12 @@
-//! What stays in memory: ids, channels and groups. Names, fields and pairs stay in the store.
+//! What stays in memory: ids, channels, pairs and groups. Names and fields stay in the store.
+
+mod pairs;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use indexmap::IndexMap;
+use lantern_notification::Pair;
 use lantern_protocol::{Bucket, Settings};
 use lantern_sending::{Arrangement, Channel};
 use roaring::RoaringBitmap;
@@ -22,6 +25,7 @@ use super::uid::Uid;
 use crate::error::{Error, Result};
 use crate::names::group_key;
 use crate::store::Store;
+use pairs::Pairs;
 
 /// Stands in an alert's audience for one who was removed, since her id is erased or is another's.
 pub const GONE: &str = "someone who has left";
@@ -35,6 +39,7 @@ pub struct Roster {
     people: IndexMap<Box<str>, Option<Channel>>,
     /// Of each uid, by number.
     salts: Vec<u32>,
+    pairs: Pairs,
     present: RoaringBitmap,
     enrolled: RoaringBitmap,
     followers: RoaringBitmap,
@@ -68,6 +73,7 @@ impl Roster {
             arrangement,
             people: IndexMap::with_capacity(count.min(MAX_PEOPLE)),
             salts: Vec::with_capacity(count.min(MAX_PEOPLE)),
+            pairs: Pairs::default(),
             present: RoaringBitmap::new(),
             enrolled: RoaringBitmap::new(),
             followers: RoaringBitmap::new(),
@@ -216,6 +222,11 @@ impl Roster {
         }
     }
 
+    /// That of someone who is enrolled.
+    pub fn pair(&self, number: u32) -> Option<&Pair> {
+        self.pairs.get(number)
+    }
+
     /// Every channel, with those of `people` who are in it, in rising order.
     pub fn by_channel(
         &self,
@@ -242,6 +253,19 @@ impl Roster {
             channels.entry(channel).or_default().push(person);
         }
         channels.into_iter().collect()
+    }
+
+    /// Each of `people` who has a channel, in rising order, with how many of them come before her there.
+    pub fn with_ranks(&self, people: &RoaringBitmap) -> Vec<(u32, usize)> {
+        let channels =
+            usize::from(self.settings.buckets) * usize::from(self.arrangement.channels());
+        let mut counts = vec![0; channels];
+        let ranked = |person| {
+            let count = &mut counts[self.arrangement.index(self.channel(person)?)];
+            *count += 1;
+            Some((person, *count - 1))
+        };
+        people.iter().filter_map(ranked).collect()
     }
 
     pub fn present(&self) -> &RoaringBitmap {
@@ -333,11 +357,11 @@ impl Roster {
             .insert(number, self.channel_of(&phone.pair));
     }
 
-    fn channel_of(&self, pair: &lantern_notification::Pair) -> Channel {
+    fn channel_of(&self, pair: &Pair) -> Channel {
         self.arrangement.channel(&self.settings, pair.member())
     }
 
-    pub(super) fn bucket_of(&self, pair: &lantern_notification::Pair) -> Bucket {
+    pub(super) fn bucket_of(&self, pair: &Pair) -> Bucket {
         self.settings.bucket_of(pair.member())
     }
 
@@ -366,6 +390,7 @@ impl Roster {
         self.salts[number as usize] = record.salt;
         if let Some(pair) = &record.pair {
             self.enrolled.insert(number);
+            self.pairs.insert(number, pair);
             self.followers.extend(record.follows.then_some(number));
             self.phones.insert((prefix(pair.member()), number));
         }
@@ -388,6 +413,7 @@ impl Roster {
     pub(super) fn unindex(&mut self, number: u32, entry: Option<&Entry>) {
         self.present.remove(number);
         self.enrolled.remove(number);
+        self.pairs.remove(number);
         self.followers.remove(number);
         self.opt_outs.unindex(number, entry);
         match entry {

@@ -111,13 +111,16 @@ impl Ratchet {
         let mut moved = Vec::new();
         for number in roster.enrolled().range(first..end) {
             if let Some(bucket) = roster.bucket(number).filter(|it| buckets.contains(it))
-                && let Some(old) = unless_damaged(rows::pair(store, number))?
+                && let Some(old) = roster.pair(number)
             {
                 let mut pair = old.clone();
                 self.floors.apply(bucket, &mut pair);
                 let bound = pair.bind_as_organizer(device);
                 bound.expect("enrolment refuses member keys of small order");
-                moved.extend((pair != old).then_some((number, pair)));
+                // One damaged row must not fail the edit of the rest.
+                if pair != *old && unless_damaged(rows::pair(store, number))?.is_some() {
+                    moved.push((number, pair));
+                }
             }
         }
         let mut has_erased = !moved.is_empty();

@@ -4,15 +4,12 @@ pub mod budget;
 mod filled;
 mod size;
 
-use std::collections::BTreeMap;
-
 use lantern_notification::{Layout, Priority, Spacing};
 use lantern_protocol::fresh;
 use lantern_sending::{
     Arrangement, Channel, Exposure, Notification, Recipients, Refill, SEAM_BYTES, Sender,
 };
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 
 use crate::cohorts::Cohorts;
 use crate::outbox::source::Source;
@@ -30,8 +27,10 @@ const FULLEST_DEVIATIONS: f64 = 4.0;
 /// signers wait while a shard's plan is copied.
 const PIECE_COLUMNS: usize = 48;
 
-/// In each channel, by the number of their part, those whom an alert is unsaved for.
-pub type Channels = BTreeMap<Channel, BTreeMap<usize, Recipients>>;
+/// In each channel, those whom an alert is unsaved for.
+pub type Channels = Vec<(Channel, Parts)>;
+/// Those of one channel, with the number of their [part](Stored::part_of), in its order.
+pub type Parts = Vec<(usize, Recipients)>;
 
 /// Those who make up whole cohorts see it by their cohort's record, unless it is merged.
 pub fn recipients(
@@ -45,45 +44,55 @@ pub fn recipients(
         alert: number,
         person,
     };
-    let mut channels = Channels::new();
+    let has_cohorts = !(alert.merge || alert.is_notice || alert.is_express());
+    let mut all = Vec::new();
     for (text, part) in alert.parts(alert.unsaved()).into_iter().enumerate() {
-        let has_cohorts = !(alert.merge || alert.is_notice || alert.is_express());
-        for (channel, people) in roster.channels_of(&part) {
+        for (channel, mut rest) in roster.channels_of(&part) {
             threads::pace();
-            let recipients = channels
-                .entry(channel)
-                .or_default()
-                .entry(text)
-                .or_default();
-            let mut rest = RoaringBitmap::from_iter(people);
+            let mut recipients = Recipients::default();
             if has_cohorts && rest.len() > 1 {
                 for (cohort, members) in cohorts.cover(channel, &mut rest, now_ms) {
                     recipients.cohorts.push((cohort.key.clone(), members.len()));
                     recipients.members.extend(members.into_iter().map(to));
                 }
             }
-            recipients.others.extend(rest.into_iter().map(to));
+            recipients.others = rest.into_iter().map(to).collect();
+            all.push((channel, vec![(text, recipients)]));
         }
     }
-    channels
+    joined(all)
 }
 
 /// For each bucket, about as many of the alert's recipients as its fullest channel will have under an
 /// arrangement that is to come. Their true channels would take a reading of the whole roster.
 pub fn fullest(alert: &Stored, roster: &Roster, arrangement: Arrangement) -> Channels {
-    let mut channels = Channels::new();
+    let mut all = Vec::new();
     for (text, part) in alert.parts(alert.unsaved()).into_iter().enumerate() {
-        for (person, bucket) in part.iter().filter_map(|it| Some((it, roster.bucket(it)?))) {
-            let texts = channels.entry(Channel::first(bucket)).or_default();
-            let to = Notification { alert: 0, person };
-            texts.entry(text).or_default().others.push_back(to);
+        for bucket in (roster.channels_of(&part)).chunk_by(|a, b| a.0.bucket == b.0.bucket) {
+            let people = bucket.iter().flat_map(|it| &it.1);
+            let mean = people.clone().count() as f64 / f64::from(arrangement.channels());
+            let most = people.take((mean + FULLEST_DEVIATIONS * mean.sqrt()).ceil() as usize);
+            let recipients = Recipients {
+                others: (most.map(|&person| Notification { alert: 0, person })).collect(),
+                ..Recipients::default()
+            };
+            all.push((Channel::first(bucket[0].0.bucket), vec![(text, recipients)]));
         }
     }
-    for it in channels.values_mut().flat_map(BTreeMap::values_mut) {
-        let mean = it.others.len() as f64 / f64::from(arrangement.channels());
-        (it.others).truncate((mean + FULLEST_DEVIATIONS * mean.sqrt()).ceil() as usize);
-    }
-    channels
+    joined(all)
+}
+
+/// With each channel once.
+fn joined(mut all: Channels) -> Channels {
+    all.sort_by_key(|it| it.0);
+    all.dedup_by(|later, first| {
+        let is_same = later.0 == first.0;
+        if is_same {
+            first.1.append(&mut later.1);
+        }
+        is_same
+    });
+    all
 }
 
 /// Notes the bytes that each text takes in each channel: to show it, and to follow that.
@@ -94,7 +103,7 @@ pub fn measure(
     sender: &Sender,
 ) -> Result<()> {
     let form = (Layout::of(&sender.directory().settings), sender.spacing());
-    let all = channels.values_mut().flatten();
+    let all = channels.iter_mut().flat_map(|it| &mut it.1);
     if alert.merge {
         let mut filled = Filled::sample(alert, roster, form)?;
         for (part, it) in all {
@@ -118,7 +127,10 @@ pub fn measure(
     let mut sizes: Vec<_> = (0..texts).map(size).collect::<Result<_>>()?;
     for (part, it) in all {
         threads::pace();
-        let (size, showing) = (&mut sizes[part % texts], it.cohorts.len() + it.others.len());
+        let (size, showing) = (
+            &mut sizes[*part % texts],
+            it.cohorts.len() + it.others.len(),
+        );
         it.bytes = [showing, it.members.len()].map(|records| size.bytes(records) as u32);
         it.text_bytes = size.bytes(1) as u32;
     }
@@ -147,8 +159,8 @@ fn notice_bytes(
 }
 
 /// Those of all its texts in one channel.
-pub fn bytes(texts: &BTreeMap<usize, Recipients>) -> [usize; 2] {
-    [0, 1].map(|nth| texts.values().map(|it| it.bytes[nth] as usize).sum())
+pub fn bytes(texts: &Parts) -> [usize; 2] {
+    [0, 1].map(|nth| texts.iter().map(|it| it.1.bytes[nth] as usize).sum())
 }
 
 /// Signs for the few channels that can least wait, on up to `threads` threads.
@@ -178,7 +190,7 @@ fn seal(
     refill.run(source, &mut fresh::rng())
 }
 
-/// This thread reads each channel's rows while the signers work on the ones before. Signers that read
+/// For a merged alert, this thread reads each channel's rows while the signers work on the ones before. Signers that read
 /// their own spend half their time waking each other for the store.
 fn run_on_signers(refills: Vec<Refill>, source: &Source) -> Result<Vec<Vec<Exposure>>> {
     let sealed = &Mutex::new(Vec::new());

@@ -203,7 +203,13 @@ impl Worker {
             () if self.erasing.is_due(books) => {
                 |it| it.erasing.step(&mut it.books, &mut it.follower)
             }
-            () if books.compaction.is_due(clock) => |it| it.with(upkeep::compact),
+            () if books.compaction.is_due(clock) => |it| {
+                let books = &mut it.books;
+                match (books.compaction).gives_way(books.outbox.counts.queued, &books.clock) {
+                    true => Ok(()),
+                    false => it.with(upkeep::compact),
+                }
+            },
             () if self.backups.is_due(books) => |it| it.backups.step(&mut it.books),
             () if books.roster.is_indexing() => {
                 |it| it.books.roster.go_on_indexing(&it.books.store)

@@ -253,6 +253,32 @@ fn each_channel_has_its_own_merged_and_translated_texts_and_their_correction() {
 }
 
 #[test]
+fn in_each_channel_the_text_with_the_most_readers_goes_first() {
+    let mut bench = Bench::light(40, 1);
+    let (rare, usual) = (noise(&mut bench, 300), noise(&mut bench, 300));
+    for person in (0..40).step_by(10) {
+        set(&mut bench, person, &[("language", "Korean")]);
+    }
+    let texts = Texts {
+        field: "language".into(),
+        variants: vec![Variant {
+            values: vec!["Korean".into()],
+            text: rare.clone(),
+        }],
+    };
+    bench.sent(Draft {
+        texts: Some(texts),
+        ..to_all(&usual)
+    });
+    for _ in 0..3 {
+        bench.round(|_| true);
+    }
+    assert_eq!([&usual, &rare].map(|it| bench.phones_with(it)), [36, 0]);
+    bench.drain();
+    assert_eq!(bench.phones_with(&rare), 4);
+}
+
+#[test]
 fn a_new_phone_gets_the_rest_in_its_own_channel_and_the_old_one_is_told_in_its() {
     let mut bench = Bench::light(24, 5);
     let text = noise(&mut bench, 900);

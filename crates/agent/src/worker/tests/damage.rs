@@ -51,11 +51,16 @@ fn a_ruined_row_is_named_and_stops_nothing_else() {
 }
 
 #[test]
-fn an_entry_that_is_ruined_under_a_running_agent_holds_only_her_alert() {
+fn an_entry_that_is_ruined_under_a_running_agent_holds_only_her_merged_alert() {
     let mut bench = Bench::new(5);
+    (0..5).for_each(|id| bench.put(&id.to_string(), "Ana", &[]));
+    bench.drain();
+    let alert = bench.sent(room::merged(to_all("{{name}}")));
     bench.worker().books.store.spoil(Table::People, 2, 0xff);
-    let alert = bench.send(to_all("hall")).unwrap().alert;
+    bench.sent(to_all("hall"));
     bench.round(|_| true);
+    bench.round(|_| true);
+    assert_eq!(bench.phones_with("hall"), 5);
     let status = bench.worker().alert(alert).unwrap();
     assert_eq!((status.saved, &*status.held.unwrap().first[0].id), (4, "2"));
     assert_eq!(

@@ -250,7 +250,7 @@ fn a_name_that_leads_to_nobody_is_refused_with_its_cause() {
 fn a_correction_goes_to_no_reader_of_a_text_that_never_went() {
     let mut bench = bench(true);
     // Each takes a column.
-    let [hello, hola] = [(); 2].map(|()| Alphanumeric.sample_string(&mut bench.rng, 150));
+    let [hello, hola] = [(); 2].map(|()| Alphanumeric.sample_string(&mut bench.rng, 110));
     let alert = bench.sent(translated(to_all(&hello), &[("Spanish", &hola)]));
     let pages = bench.offer_in([1, 0], |_| true);
     let receipts = bench.publish(pages);

@@ -180,6 +180,21 @@ fn a_start_with_alerts_queued_sends_before_it_compacts_the_store() {
 }
 
 #[test]
+fn compaction_lets_a_surge_go_first_but_only_for_a_while() {
+    let mut bench = Bench::new(1000);
+    bench.drain();
+    bench.worker().books.compaction = Default::default();
+    bench.sent(to_all("Leave"));
+    bench.worker().books.compaction.is_wanted = true;
+    bench.work();
+    assert!(bench.worker().books.compaction.is_wanted);
+    bench.worker().books.compaction.not_before = None;
+    bench.work();
+    let books = &bench.worker().books;
+    assert!(books.outbox.counts.queued > 0 && !books.compaction.is_wanted);
+}
+
+#[test]
 fn only_a_preview_that_no_later_alert_can_pass_is_a_promise() {
     let mut bench = Bench::new(40);
     let text = room::noise(&mut bench, 1500);
