@@ -65,11 +65,18 @@ impl Checker<'_> {
             .as_ref()
             .filter(|it| is_taken_over && it.1.to == alert.to);
         let inherited = inherited.map(|it| self.worded(&it.1));
-        let unreached = self.unreached(
-            inherited.as_ref().unwrap_or(to),
-            &alert.left_out,
-            &recipients,
-        )?;
+        // A long list takes a tenth of a second to look up again.
+        let is_whole_list = matches!(to, Audience::People(ids) if ids.len() as u64 == recipients.len())
+            && original.is_none()
+            && submission.copy.is_none();
+        let unreached = match is_whole_list {
+            true => Vec::new(),
+            false => self.unreached(
+                inherited.as_ref().unwrap_or(to),
+                &alert.left_out,
+                &recipients,
+            )?,
+        };
         if let Some(missing) = alert
             .to
             .mix()
