@@ -31,6 +31,8 @@ const UNDATED: Key = (20, 1);
 const BLOCKED: Key = (20, 2);
 pub(crate) const READ: Key = (20, 3);
 const REPEATS: Key = (20, 4);
+/// By their numbers.
+const KEPT_PAGE: i64 = 27;
 const COPY: i64 = 25;
 /// The alerts that waited, in release 0.7.0, to be judged against the dates of a block.
 pub(crate) const UNJUDGED: i64 = 26;

@@ -48,7 +48,7 @@ impl State {
         let mine = std::mem::replace(self, stored);
         (self.progress, self.window, self.run) = (mine.progress, mine.window, mine.run);
         (self.searched, self.announcements) = (mine.searched, mine.announcements);
-        self.absences = mine.absences;
+        (self.absences, self.kept_pages) = (mine.absences, mine.kept_pages);
         if mine.unsaved {
             (self.unsaved, self.unstored, self.forks) = (true, mine.unstored, mine.forks);
             self.record = Record {

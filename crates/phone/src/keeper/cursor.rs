@@ -12,7 +12,8 @@ use super::event::Event;
 use super::record::{Gap, Progress};
 use super::state::State;
 use super::unsearched::Unsearched;
-use crate::chain::Cursor;
+use super::window::Window;
+use crate::chain::{Cursor, VerifiedPage};
 use crate::clock::Moment;
 
 /// Fewer would wear a phone's flash, and more would cost more data after a crash.
@@ -27,6 +28,27 @@ impl State {
         let read_ms = (self.progress.as_of_ms).filter(|_| !self.must_read_again());
         self.inbox.forget_deleted(read_ms.unwrap_or(0));
         self.announcements.forget_deleted(&self.inbox);
+    }
+
+    /// So that the next run need not read these pages again, however this one ends.
+    pub(super) fn keep_window(&mut self) {
+        let encode = |it: &VerifiedPage| (it.header().number, it.encoded());
+        (self.kept_pages, self.unsaved) = (self.window.pages.iter().map(encode).collect(), true);
+    }
+
+    /// Takes up those pages, unless the window gets further.
+    pub(super) fn resume_window(&mut self) {
+        let (held_to, mut kept) = (self.lookback_held_to(), Window::default());
+        for (_, page) in &self.kept_pages {
+            match VerifiedPage::decode_own(&self.directories, self.bucket(), &mut &page[..]) {
+                Ok(page) => kept.push(page),
+                Err(_) => return,
+            }
+        }
+        let own = std::mem::replace(&mut self.window, kept);
+        if self.lookback_held_to() <= held_to {
+            self.window = own;
+        }
     }
 
     pub(super) fn checkpoint_search(&mut self) {
@@ -116,7 +138,12 @@ impl State {
         (self.record.owed.declined).take_if(|it| first <= it.from.next);
         self.record.overflow = self.record.overflow.map(|page| page.min(first));
         self.record.told_before = self.record.told_before.min(first);
-        (self.window, self.run.preview, self.run.furthest) = Default::default();
+        (
+            self.window,
+            self.kept_pages,
+            self.run.preview,
+            self.run.furthest,
+        ) = Default::default();
         self.member.forget_ahead();
         self.checkpoint();
     }
@@ -136,6 +163,7 @@ impl State {
         if let Some(first) = self.record.handed.note(before, &self.directories) {
             self.progress.repaired = self.progress.repaired.min(first - 1);
             (self.window, self.run.preview, self.record.owed.unplanned) = Default::default();
+            self.kept_pages.clear();
             self.run.gap = Some(Gap::Found);
             self.read_all_again();
             self.checkpoint();
@@ -154,6 +182,7 @@ impl State {
     pub fn note_damage(&mut self) {
         (self.record.checkpoint, self.progress) = <(Progress, Progress)>::default();
         (self.record.created, self.record.damaged) = (Default::default(), true);
+        self.kept_pages.clear();
     }
 
     /// Release 0.6.0 counted back to a phone's first page at the planned intervals, and so began too late

@@ -135,6 +135,7 @@ impl State {
             }
             Report::Level => {
                 self.run.level = true;
+                self.unsaved |= !std::mem::take(&mut self.kept_pages).is_empty();
                 events.extend(self.awaits_search().then_some(Event::Overflow));
             }
             Report::Contradiction(offered) => self.keep_evidence(&offered, events),
@@ -193,6 +194,9 @@ impl State {
         self.window.push(page.clone());
         let number = page.header().number;
         if self.progress.cursor.is_some_and(|it| number < it.next) {
+            if (self.run.headway).note_earlier_page(number.next(), self.run.level, now) {
+                self.keep_window();
+            }
             let found = self.member.search(&self.window, Pass::Back);
             return self.keep(found, now, events);
         }
@@ -215,6 +219,7 @@ impl State {
         self.move_cursor(Cursor::after(page.link()));
         if (self.run.headway).note_page(number.next(), self.run.level, now) {
             self.checkpoint();
+            self.keep_window();
         }
         self.unsaved |= self.record.owed.note_page(&page);
         if self.record.owed.is_too_late(&self.directories, &page) {

@@ -42,6 +42,7 @@ impl State {
             self.checkpoint();
         }
         self.go_back_for_owed(now);
+        self.resume_window();
         self.start(now)
     }
 

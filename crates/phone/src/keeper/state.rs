@@ -1,6 +1,7 @@
 //! All that a phone knows. Each part owns its facts and knows nothing of the whole. What takes several parts
 //! comes in layers: `cursor` and `health` lean on this file, `acts` and `run` on those, and `reports` on all.
 
+use bytes::Bytes;
 use lantern_notification::LOOKBACK_PAGES;
 use lantern_protocol::{Bucket, Directories, OrganizerId, PageNumber, Shard, sizing};
 
@@ -39,6 +40,8 @@ pub(crate) struct State {
     pub progress: Progress,
     /// The pages up to the cursor, if they are at hand.
     pub window: Window,
+    /// The window as it is stored, while runs are being cut short.
+    pub kept_pages: Vec<(PageNumber, Bytes)>,
     /// The last pages of the search after an upgrade.
     pub searched: Window,
     /// That of a run in another handle.
@@ -68,6 +71,7 @@ impl State {
             announcements: Announcements::default(),
             forks: Vec::new(),
             window: Window::default(),
+            kept_pages: Vec::new(),
             searched: Window::default(),
             run_status: None,
             unsaved: false,

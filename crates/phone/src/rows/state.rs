@@ -30,6 +30,9 @@ impl Rows {
         rows.put(UNDATED, &state.inbox.undated);
         rows.put_all(COPY, &state.inbox.copies);
         rows.put(CONSENT, &state.consent);
+        for page in &state.kept_pages {
+            rows.put((KEPT_PAGE, page.0.0 as i64), page);
+        }
         rows.put(OFFER, &state.offer);
         rows.seal(generation);
         rows
@@ -104,6 +107,9 @@ impl Rows {
         let old =
             || (self.get(OLD_CONSENT)).map(|it: Old| it.convert(&state.directories, times_ms));
         state.consent = self.get(CONSENT).or_else(old).unwrap_or_default();
+        if self.is_whole() {
+            state.kept_pages = self.all(KEPT_PAGE).collect();
+        }
         state.offer = self.or_default(OFFER);
         // Up to release 0.7.0 nothing recorded what she had read, so all that she was told of counts as read.
         if !self.0.contains_key(&READ) && self.is_whole() {

@@ -43,11 +43,11 @@ fn after_the_first_every_killed_run_moves_the_stored_cursor() {
 }
 
 #[test]
-fn runs_that_are_too_short_for_the_recent_pages_take_turns_with_the_oldest() {
+fn so_does_one_that_carries_little_more_than_the_recent_pages() {
     let (mut world, mut trial) = away();
     let cursors = killed_runs(&mut world, &mut trial, 7, 7000);
     let moves = cursors.windows(2).filter(|it| it[0] < it[1]);
-    assert_eq!(moves.count(), 3, "{cursors:?}");
+    assert_eq!(moves.count(), 5, "{cursors:?}");
 }
 
 #[test]
@@ -66,11 +66,10 @@ fn a_phone_that_was_killed_while_it_was_current_reads_its_next_backlog_newest_fi
 }
 
 #[test]
-#[should_panic(expected = "open bug: killed-within-the-lookback")]
 fn runs_that_are_killed_within_the_pages_before_the_cursor_reach_an_old_alert_too() {
     let (mut world, mut trial) = away();
     killed_runs(&mut world, &mut trial, 10, 4000);
     assert!(trial.read_ms.len() > 250, "the runs read nothing");
     let has_oldest = (trial.shown_ids().iter()).any(|id| world.sent[id].page == Some(200));
-    assert!(has_oldest, "open bug: killed-within-the-lookback");
+    assert!(has_oldest);
 }
