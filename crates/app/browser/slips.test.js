@@ -70,12 +70,11 @@ step("turning quiet hours off saves nothing else", async () => {
   await visit(page, "inbox");
 });
 
-step("open bug: her own used link offers Join", async () => {
+step("her own used link says that she has joined", async () => {
   await page.goto(slip.cara);
-  await page.locator("#offer-title", { hasNotText: "Checking" }).waitFor();
-  const offers = await page.getByRole("button", { name: "Join", exact: true }).count();
-  assert.throws(() => assert(offers === 0, "open bug: spent-link-says-joining"), /open bug/);
-  await press(page, "Not now");
+  await page.locator("#offer-title", { hasText: "joined with this invitation already" }).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Join", exact: true }).count(), 0);
+  await press(page, "OK");
 });
 
 step("open bug: the answers to a housemate's link are out of sight", async () => {
@@ -86,7 +85,7 @@ step("open bug: the answers to a housemate's link are out of sight", async () =>
   assert.throws(() => assert(isSeen, "open bug: join-buttons-out-of-sight"), /open bug/);
 });
 
-step("open bug: deleting all for Cara takes an alert that was for Eli too, who joined as her", async () => {
+step("deleting all for Cara leaves an alert that was for Eli too, who joined as her", async () => {
   await chooseToCarry(page);
   await press(page, /^Join as .?Cara/);
   await org("accept", await replyCode(page));
@@ -100,12 +99,8 @@ step("open bug: deleting all for Cara takes an alert that was for Eli too, who j
   await page.getByRole("button", { name: /^Delete all for .?Cara/ }).click();
   await visit(page, "inbox");
   await card(page, "For Cara.").waitFor({ state: "detached" });
-  const left = await texts(page);
-  assert.ok(left.includes("For Eli."));
-  assert.throws(
-    () => assert(left.includes("For both."), "open bug: delete-all-takes-housemates"),
-    /open bug/,
-  );
+  assert.deepEqual((await texts(page)).toSorted(), ["For Eli.", "For both."]);
+  assert.match(await card(page, "For both.").innerText(), /Eli/);
 });
 
 step("open bug: the red bar covers the text of an urgent alert that is in sight", async () => {
@@ -143,7 +138,7 @@ step("the status is red once her only organizer has cut her off", async () => {
   await status(second, "No alert can reach you");
 });
 
-step("open bug: a link that another phone has used says that it is joining", async () => {
+step("five minutes after she took a link that another phone has used, she is told in red", async () => {
   const third = await (await newPhone(browser)).newPage();
   await third.goto(slip.cara);
   await chooseToCarry(third);
@@ -152,8 +147,13 @@ step("open bug: a link that another phone has used says that it is joining", asy
   await assert.rejects(org("accept", code));
   await readOn(third);
   await readOn(third);
-  const says = await until("a verdict", async () =>
-    (await third.locator("#status").innerText()).replace(/^\s*Checking.*/s, ""),
-  );
-  assert.throws(() => assert(!/Joining/.test(says), "open bug: spent-link-says-joining"), /open bug/);
+  await status(third, "Joining");
+  await third.evaluate(() => {
+    const since = Object.entries(JSON.parse(String(localStorage.getItem("lantern / waiting since"))));
+    const earlier = Object.fromEntries(since.map(([number, ms]) => [number, ms - 300_000]));
+    localStorage.setItem("lantern / waiting since", JSON.stringify(earlier));
+  });
+  await status(third, "No alert can reach you");
+  await status(third, "may have been used or withdrawn");
+  assert.match(String(await third.locator("#standing").getAttribute("class")), /bad/);
 });

@@ -244,7 +244,7 @@ step("it speaks her language, and a store that cannot be opened does not fail th
   assert.match((await quiet.pushUntil("shows stopped"))[0], /estando cerrado/);
 });
 
-step("open bug: Firefox's allowance of unseen pushes runs out while notifications are paused", async () => {
+step("it subscribes anew before Firefox's allowance of unseen pushes runs out", async () => {
   // As Firefox does, it allows a subscription 16 pushes that show nothing.
   await quiet.worker.evaluate(`{
     self.allowed = 16;
@@ -258,19 +258,41 @@ step("open bug: Firefox's allowance of unseen pushes runs out while notification
     await quiet.push();
     allowed = await quiet.worker.evaluate("--allowed");
   }
-  assert.throws(() => assert(allowed > 0, "open bug: paused-notifications-end-wake-ups"), /open bug/);
+  assert.ok(allowed > 0);
+  assert.deepEqual(asked.at(-1), ["/wake/subscribe", { endpoint: ENDPOINT, period_s: 300 }]);
 });
 
-step("open bug: nothing happens when the push service has forgotten her", async () => {
-  const hasReacted = await quiet.worker.evaluate(`{
-    did.length = self.allowed = 0;
-    const work = [];
-    const event = new ExtendableEvent("pushsubscriptionchange");
-    dispatchEvent(Object.assign(event, { waitUntil: (it) => work.push(it) }));
-    Promise.all(work).then(() => allowed > 0 || did.some((it) => it.startsWith("shows")));
-  }`);
+step("when the push service has forgotten her it subscribes again, or else tells her", async () => {
+  const forget = () =>
+    quiet.worker.evaluate(`{
+      did.length = 0;
+      const work = [];
+      const event = new ExtendableEvent("pushsubscriptionchange");
+      dispatchEvent(Object.assign(event, { waitUntil: (it) => work.push(it) }));
+      Promise.all(work).then(() => did.filter((it) => it.startsWith("shows")).join());
+    }`);
   await quiet.worker.evaluate("delete registration.getNotifications");
-  assert.throws(() => assert(hasReacted, "open bug: push-service-forgets"), /open bug/);
+  asked.length = 0;
+  assert.equal(await forget(), "");
+  assert.deepEqual(asked.at(-1), ["/wake/subscribe", { endpoint: ENDPOINT, period_s: 300 }]);
+  isOffered = false;
+  assert.match(String(await forget()), /^shows deaf /);
+  isOffered = true;
+});
+
+step("a subscription that has ended is made again when she opens the app", async () => {
+  const page = await quiet.phone.newPage();
+  await page.goto(`${link.origin}/icon.svg`);
+  await page.evaluate("localStorage.removeItem('pushed')");
+  [isOffered, asked.length] = [false, 0];
+  await page.goto(link.origin);
+  await see(page, "Ya no busca alertas estando cerrado");
+  await until("a try", () => asked.length);
+  [isOffered, asked.length] = [true, 0];
+  await page.reload();
+  await until("the renewal", () => asked.length === 2);
+  assert.deepEqual(asked.at(-1), ["/wake/subscribe", { endpoint: ENDPOINT, period_s: 300 }]);
+  await page.close();
 });
 
 step("once checks are overdue it says so, and she can turn them on again", async () => {

@@ -12,6 +12,7 @@ pub fn fault(error: Error) -> JsError {
         Error::UnknownOrganizer(_) => "unknownOrganizer",
         Error::WhoIsIt => "whoIsIt",
         Error::SpentInvitation => "spentInvitation",
+        Error::TermsChanged => "termsChanged",
         Error::NoDirectory => "noDirectory",
         Error::BadQuietHours => "badQuietHours",
         Error::Damaged => "storeDamaged",

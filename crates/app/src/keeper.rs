@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lantern_notification::{Invitation, MemberKey};
 use lantern_phone::{
     Attempt, Choice, Clocks, EntryId, Error, Event, KeeperHalf, Kind, Lookup, Member, Preferences,
-    RowChanges, Trouble, Who,
+    RowChanges, Trouble, Who, Wishes,
 };
 use lantern_protocol::{Directories, OrganizerId, reply_drop};
 use serde::Deserialize;
@@ -57,6 +57,8 @@ pub struct Joining {
     invitation: Invitation,
     lookup: Option<Lookup>,
     directories: Option<Directories>,
+    /// That of the first answer.
+    date_ms: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -88,6 +90,9 @@ enum Change {
         same_as: u32,
     },
     Delete {
+        ids: Vec<EntryId>,
+    },
+    DeleteForOne {
         ids: Vec<EntryId>,
     },
     Read {
@@ -243,6 +248,7 @@ impl Keeper {
             lookup: Some(lookup.map_err(fault)?).filter(|_| !self.is_by_hand()),
             invitation,
             directories,
+            date_ms: None,
         })
     }
 
@@ -278,6 +284,12 @@ impl Keeper {
         json!(blockers.unwrap_or_default()).to_string()
     }
 
+    /// The enrolment that the invitation has made on this phone, or null.
+    #[wasm_bindgen(js_name = madeBy)]
+    pub fn made_by(&self, joining: &Joining) -> String {
+        json!((self.phone.as_ref()).and_then(|it| it.made_by(&joining.invitation))).to_string()
+    }
+
     /// What reading will trust and cost once she has joined.
     pub fn pace(&self, joining: &Joining) -> Result<String, JsError> {
         let organizer = joining.invitation.organizer();
@@ -296,18 +308,24 @@ impl Keeper {
         choice: Option<String>,
         by_hand: Option<bool>,
     ) -> Result<(), JsError> {
-        let choice: Option<Choice> = serde_json::from_value(choice.into())?;
+        let reads: Option<Choice> = serde_json::from_value(choice.into())?;
         let join = |phone: &mut KeeperHalf| {
             phone.add_directories(joining.directories.as_ref().ok_or(Error::NoDirectory)?)?;
-            phone.set_by_hand(by_hand.unwrap_or(phone.is_by_hand()));
-            phone.join(&joining.invitation, same_as.map(who), &mut rand::rng())?;
-            choice.map_or(Ok(()), |it| phone.agree(it))
+            let wishes = Wishes { by_hand, reads };
+            (phone.join_with(
+                &joining.invitation,
+                same_as.map(who),
+                wishes,
+                &mut rand::rng(),
+            ))
+            .map(drop)
         };
         if let Some(phone) = &mut self.phone {
             return join(phone).map_err(fault);
         }
         let mut phone = joining.new_phone()?;
         join(&mut phone).map_err(fault)?;
+        joining.date_ms.inspect(|it| phone.date_join(*it));
         self.phone = Some(phone);
         Ok(())
     }
@@ -336,6 +354,7 @@ impl Keeper {
             }
             Change::Agree { choice } => phone.agree(choice),
             Change::Delete { ids } => phone.delete(&ids).map(drop),
+            Change::DeleteForOne { ids } => phone.delete_for_one(&ids).map(drop),
             Change::Read { ids } => {
                 phone.mark_read(&ids);
                 Ok(())
@@ -401,7 +420,8 @@ impl Joining {
     }
 
     /// A status of 0 is no answer.
-    pub fn answer(&mut self, status: u16, body: Vec<u8>) {
+    pub fn answer(&mut self, status: u16, body: Vec<u8>, date_ms: Option<f64>) {
+        self.date_ms = self.date_ms.or(date_ms.map(|it| it as u64));
         let answer = (status == 200).then_some(body.into());
         if let Some(lookup) = &mut self.lookup {
             lookup.answer(answer.ok_or(Trouble::Status(status)), &mut rand::rng());

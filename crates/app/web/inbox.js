@@ -121,7 +121,7 @@ act($("button", "delete-all"), async () => {
     words.deleteAllOf,
     isSure,
   );
-  if (hers) await ask({ do: "delete", ids: idsOf(hers) });
+  if (hers) await ask({ do: hers === all ? "delete" : "deleteForOne", ids: idsOf(hers) });
 });
 
 act($("button", "read-all"), async () => {

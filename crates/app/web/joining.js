@@ -40,8 +40,10 @@ async function join(text, sameAs) {
   try {
     await ask({ do: "join", text, sameAs, choice: invitation?.choice, byHand: invitation?.byHand });
   } catch (problem) {
-    // Someone has joined in another tab since the offer was made.
-    if (!invitation || /** @type {Error} */ (problem).message !== "whoIsIt") throw problem;
+    // Since the offer was made, someone has joined in another tab, or its terms have changed.
+    const { message } = /** @type {Error} */ (problem);
+    if (!invitation || !["whoIsIt", "termsChanged"].includes(message)) throw problem;
+    if (message !== "whoIsIt") invitation.problem = problem;
     invitation.offer = /** @type {Offer} */ (await ask({ do: "consider", text }));
     return showOffer();
   }
@@ -80,14 +82,22 @@ function reading(asked) {
   return [make("fieldset", { className: "stack" }, legend, ...choicesAt(pace).map(option))];
 }
 
+/** Why there is nothing to join, if this phone has used the invitation. @param {Offer} offer */
+function used({ made, blockers }) {
+  if (made?.state === "enrolled" && blockers.length === 0) return words.joinedAlready;
+  if (made?.state === "removed" || made?.state === "replaced") return words.usedHere;
+}
+
 export function showOffer() {
   section.hidden = !invitation;
   if (!invitation) return;
-  const { text, offer, problem } = invitation;
+  const { text, problem } = invitation;
+  const why = invitation.offer && used(invitation.offer);
+  const offer = why ? undefined : invitation.offer;
   /** @param {string} label @param {() => unknown} work */
   const answer = (label, work, className = "primary") =>
     act(make("button", { type: "button", className }, label), work);
-  const waiting = problem ? words.cannotJoin : words.checkingInvitation;
+  const waiting = why ?? (problem ? words.cannotJoin : words.checkingInvitation);
   title.textContent = offer ? words.joinTitle(own(offer.organizer)) : waiting;
   const lines = offer ? [words.joinText(own(offer.federation)), words.keepOpen] : [];
   if (offer && !("Notification" in window)) lines.push(words.cannotNotify);
@@ -106,18 +116,18 @@ export function showOffer() {
     make("p", {}, candidates.length > 0 && words.whoIsIt),
     ...(offer?.blockers ?? []).map((it) => make("p", {}, words.joiningUnblocks(personOf(it)))),
   );
-  showTerms(invitation);
+  showTerms({ ...invitation, offer });
   const byHand = make("input", { type: "checkbox", checked: invitation.byHand ?? offer?.byHand });
   byHand.onchange = () => Object.assign(invitation ?? {}, { byHand: byHand.checked });
   const way = make("label", { className: "tick" }, byHand, make("span", {}, words.byHand));
-  const why = make("p", { className: "hint" }, words.byHandText);
-  $("div", "offer-way").replaceChildren(...(offer ? [...reading(invitation), way, why] : []));
+  const hint = make("p", { className: "hint" }, words.byHandText);
+  $("div", "offer-way").replaceChildren(...(offer ? [...reading(invitation), way, hint] : []));
   $("details", "offer-advanced").hidden = !offer;
   complain(section, problem);
   $("div", "offer-answers").replaceChildren(
     ...(offer ? joins : []),
-    ...(problem ? [answer(words.tryAgain, () => consider(text))] : []),
-    answer(words.notNow, end, ""),
+    ...(problem && !offer ? [answer(words.tryAgain, () => consider(text))] : []),
+    answer(why ? words.ok : words.notNow, end, ""),
   );
 }
 

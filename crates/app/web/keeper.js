@@ -36,8 +36,13 @@ async function download(address) {
       size > MAX_DIRECTORY_BYTES ? next.error() : next.enqueue(chunk);
     },
   });
-  const { status, body } = await fetch(address, { ...ANONYMOUS, signal: abort.signal });
-  return { status, body: new Uint8Array(await new Response(body?.pipeThrough(progress)).arrayBuffer()) };
+  const { status, body, headers } = await fetch(address, { ...ANONYMOUS, signal: abort.signal });
+  const dateMs = Date.parse(headers.get("date") ?? "") || undefined;
+  return {
+    status,
+    dateMs,
+    body: new Uint8Array(await new Response(body?.pipeThrough(progress)).arrayBuffer()),
+  };
 }
 
 class TabRun extends Run {
@@ -90,14 +95,15 @@ class TabRun extends Run {
   async consider(text) {
     const joining = this.considered?.text === text ? this.considered.joining : this.keeper.consider(text);
     for (let address = joining.question(); address; address = joining.question()) {
-      const { status, body } = await download(address).catch(() => ({ status: 0, body: new Uint8Array() }));
-      joining.answer(status, body);
+      const answer = await download(address).catch(() => {});
+      joining.answer(answer?.status ?? 0, answer?.body ?? new Uint8Array(), answer?.dateMs);
     }
     while (this.keeper.awaitsOrganizer(joining)) await pause();
     const offer = {
       ...JSON.parse(joining.offer()),
       byHand: this.keeper.isByHand,
       candidates: JSON.parse(this.keeper.candidates(joining)),
+      made: JSON.parse(this.keeper.madeBy(joining)),
       blockers: JSON.parse(this.keeper.blockers(joining)),
       pace: JSON.parse(this.keeper.pace(joining)),
     };

@@ -11,6 +11,7 @@ import { showPace } from "./pace.js";
 import { showScreens } from "./screens.js";
 import { showSettings } from "./settings.js";
 import { showStatus } from "./status.js";
+import { forgetWaits } from "./waits.js";
 import * as wakeUps from "./wake-ups.js";
 import { switchLanguage, translatePage, words } from "./words.js";
 
@@ -75,6 +76,7 @@ function hear(message) {
   } else if (message.is === "erased") {
     localStorage.removeItem(HAD_PHONE);
     forgetHidden();
+    forgetWaits();
     [hadPhone, view] = [false, undefined];
     Promise.allSettled([wakeUps.turnOff(), notices.withdrawAll()]).then(() =>
       location.replace(location.pathname),

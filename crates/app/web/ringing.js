@@ -5,6 +5,7 @@ import { change, credit, lastWoken, original, recipient, titleOf } from "./phras
 import { own, personOf, time, words } from "./words.js";
 
 const [CUT_OFF, TOO_OLD, STOPPED, QUESTION, WAKE] = ["cut off", "too old", "stopped", "question", "wake"];
+const DEAF = "deaf";
 /** A tab that was frozen in its turn holds up another's notification for no longer. */
 const TURN_MS = 2000;
 export const permission = () => ("Notification" in self ? Notification.permission : "denied");
@@ -120,4 +121,21 @@ export function withdrawAllBut(standing) {
 /** Browsers end the pushes of a worker that shows nothing. @param {number | undefined} checkedMs */
 export const tellOfWaking = (checkedMs) =>
   notify(words.waking, { body: lastWoken(checkedMs), tag: WAKE, silent: true });
+export const tellOfDeafness = () =>
+  notify(words.notAll, {
+    body: `${words.wakeEnded} ${words.wakeAgain}`,
+    tag: DEAF,
+    requireInteraction: true,
+  });
+export const withdrawDeaf = () => withdraw((tag) => tag === DEAF);
+
+/** The browser drops it at once while notifications are paused. */
+export async function isWakingShown() {
+  let isShown = false;
+  await inTurn(async (it) => {
+    isShown = (await it.getNotifications({ tag: WAKE })).length > 0;
+  });
+  return isShown;
+}
+
 export const withdrawWaking = () => withdraw((tag) => tag === WAKE);

@@ -1,12 +1,15 @@
 // Whether silence means calm, in plain words.
 
 import { $, fill, make } from "./dom.js";
+import { overdue } from "./waits.js";
 import { own, personOf, recentTime, time, words, wordsFor } from "./words.js";
 
 /** A view that is older says nothing of now: the device has slept, or the keeper has stopped. */
 const FRESH_MS = 4000;
 /** The standings of an organizer from whom no alert can come. */
 const ENDED = ["removed", "unreadable", "unenrolled", "blocked", "left"];
+/** The same of an enrolment. */
+const UNREACHED = ["waiting", "removed", "replaced"];
 
 /** Only "good" says that alerts can reach her, and "wait" is for what passes by itself.
  * @typedef {{tone: "good" | "wait" | "warn" | "bad", lines: string[]}} Standing */
@@ -44,7 +47,8 @@ function unreached(organizers) {
 }
 
 /** @param {Phone} phone @param {View} view @returns {Standing} */
-function ofPhone({ status, has_verdict, postings }, { atMs, cannotStore }) {
+function ofPhone(phone, { atMs, cannotStore }) {
+  const [{ status, has_verdict, postings }, late] = [phone, overdue(phone)];
   const { organizers, shared } = status;
   const isFresh = Math.abs(Date.now() - atMs) < FRESH_MS;
   const faults = [
@@ -56,6 +60,7 @@ function ofPhone({ status, has_verdict, postings }, { atMs, cannotStore }) {
   const [off, blocked] = [organizers.flatMap(computer), organizers.flatMap((it) => blocks(it, shared))];
   const details = [
     ...faults,
+    ...late.map((it) => words.notAdded(own(it.name))),
     ...organizers.flatMap(warnings),
     ...off,
     ...blocked,
@@ -71,12 +76,19 @@ function ofPhone({ status, has_verdict, postings }, { atMs, cannotStore }) {
   if (status.pace.question?.has_begun) return { tone: "bad", lines: [words.undecided, words.undecidedText] };
   const isRefused = postings.some((it) => it.state === "refused");
   const isOnlyWaiting =
-    !isEveryones && !isRefused && off.length === 0 && troubled.every((it) => it.standing === "waiting");
+    !isEveryones &&
+    !isRefused &&
+    off.length + late.length === 0 &&
+    troubled.every((it) => it.standing === "waiting");
   if (!isFresh || !has_verdict)
     return { tone: isOnlyWaiting ? "wait" : "warn", lines: [words.checking, words.checkingText, ...details] };
   if (status.cut_off) return { tone: "bad", lines: [words.cutOff, words.cutOffText, ...details] };
   if (isOnlyWaiting && troubled.length > 0) return { tone: "wait", lines: [words.joining, ...details] };
-  if (troubled.length > 0 && organizers.every((it) => ENDED.includes(it.standing)))
+  /** @param {Organizer} it */
+  const reachesNobody = (it) =>
+    ENDED.includes(it.standing) ||
+    (late.includes(it) && it.enrolments.every((it) => UNREACHED.includes(it.state)));
+  if (troubled.length > 0 && organizers.every(reachesNobody))
     return { tone: "bad", lines: [words.none, ...details] };
   if (isEveryones || troubled.length > 0)
     return {

@@ -139,6 +139,8 @@ interface Offer {
   candidates: Enrolment[];
   /** Those whose block ends if the invitation is theirs. */
   blockers: Enrolment[];
+  /** The enrolment that it has made on this phone. */
+  made: Enrolment | null;
   pace: PaceStatus;
 }
 
@@ -162,7 +164,7 @@ type Command =
   | { do: "block"; organizer: number; enrolment: number; blocked: boolean }
   | { do: "leave"; organizer: number; enrolment: number }
   | { do: "identify"; organizer: number; enrolment: number; sameAs: number }
-  | { do: "delete" | "read"; ids: { id: string; enrolment: number }[] }
+  | { do: "delete" | "deleteForOne" | "read"; ids: { id: string; enrolment: number }[] }
   | ({ do: "prefer" } & Preferences);
 
 type FromKeeper =
@@ -186,9 +188,22 @@ interface Parcel {
 }
 
 /** What the tabs and the wake-ups leave for each other. */
+/** A status of 0 is no answer. */
+interface HostAnswer {
+  status: number;
+  value?: { key?: string; periods_s?: number[] };
+}
+
+type AskHost = (path: string, body?: object) => Promise<HostAnswer>;
+
 interface WakeNotes {
   language: "en" | "es";
   checkedMs: number;
+  periodS: number;
+  /** When she last opened the app. */
+  openedMs: number;
+  /** The pushes to this subscription whose notification did not show. */
+  unseen: number;
   /** The warnings that have been raised, and still held at the last wake-up. */
   warned: string[];
 }

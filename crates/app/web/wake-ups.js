@@ -4,7 +4,8 @@ import { script } from "./connection.js";
 import { $, act, choice } from "./dom.js";
 import { NAME } from "./name.js";
 import { lastWoken } from "./phrases.js";
-import { withdrawWaking } from "./ringing.js";
+import { withdrawDeaf, withdrawWaking } from "./ringing.js";
+import { hostsOffer, renew, subscribe, USUAL_PERIOD_S } from "./subscribing.js";
 import { beginNotes, eraseNotes, note, noted } from "./wake-notes.js";
 import { amount, language, words } from "./words.js";
 
@@ -12,7 +13,6 @@ import { amount, language, words } from "./words.js";
 const PERIOD = `${NAME} wake-ups`;
 /** Holds when she turned them on. */
 const SINCE = `${PERIOD} since`;
-const USUAL_PERIOD_S = 300;
 const MISSED_PERIODS = 3;
 const TAKE_OVER_MS = 60_000;
 /** There every push is a new notification. An iPad calls itself a Mac. */
@@ -30,8 +30,7 @@ export const register = (wakes = periodS() > 0) =>
     ? navigator.serviceWorker.register(script("wake-worker.js"), { type: "module", updateViaCache: "none" })
     : navigator.serviceWorker.register(script("service-worker.js"));
 
-/** @param {string} path @param {object} [body]
- * @returns {Promise<{status: number, value?: {key?: string, periods_s?: number[]}}>} */
+/** @type {AskHost} */
 function askHost(path, body) {
   const worker = new Worker(script("host.js"), { type: "module" });
   worker.postMessage({ path, body });
@@ -58,30 +57,18 @@ async function installWorker() {
 
 async function turnOn() {
   if ((await Notification.requestPermission()) !== "granted") throw new Error("wakeNeedsNotifications");
-  const { status, value } = await askHost("wake");
-  if (status === 0 || status >= 500) throw new Error("wakeUnanswered");
-  if (!value?.key || !value.periods_s?.length) throw new Error("wakeNotOffered");
-  const periods = value.periods_s.toSorted(
-    (a, b) => Number(b === USUAL_PERIOD_S) - Number(a === USUAL_PERIOD_S),
-  );
+  const { key, periods } = await hostsOffer(askHost);
+  periods.sort((a, b) => Number(b === USUAL_PERIOD_S) - Number(a === USUAL_PERIOD_S));
   const chosen = await choice(words.wakeHowOften, words.wakeCost, periods.map(every));
   if (chosen === undefined) return;
   const { pushManager } = await installWorker();
-  // One that was left over may be for another key.
-  await (await pushManager.getSubscription())?.unsubscribe();
-  const made = await pushManager
-    .subscribe({ userVisibleOnly: true, applicationServerKey: value.key })
-    .catch(() => Promise.reject(new Error("wakeUnfit")));
-  const answer = await askHost("wake/subscribe", { endpoint: made.endpoint, period_s: periods[chosen] });
-  if (answer.status !== 204) {
-    await made.unsubscribe();
-    throw new Error(answer.status === 403 ? "wakeUnlisted" : "wakeUnanswered");
-  }
+  await subscribe(pushManager, askHost, key, periods[chosen]);
   localStorage.setItem(PERIOD, String(periods[chosen]));
   localStorage.setItem(SINCE, String(Date.now()));
   [hasEnded, checkedMs] = [false, undefined];
   await beginNotes();
-  await noteLanguage();
+  await Promise.all([noteLanguage(), noteVisit()]);
+  withdrawDeaf();
   // A tab that opened meanwhile has asked for the plain worker.
   await register();
 }
@@ -94,6 +81,7 @@ export async function turnOff() {
   await Promise.allSettled([made?.unsubscribe(), told, eraseNotes()]);
   for (const it of [PERIOD, SINCE]) localStorage.removeItem(it);
   withdrawWaking();
+  withdrawDeaf();
 }
 
 export const noteLanguage = () => periodS() && note("language", language);
@@ -112,10 +100,21 @@ const isOverdue = () =>
   Date.now() >
   Math.max(checkedMs ?? 0, Number(localStorage.getItem(SINCE))) + MISSED_PERIODS * periodS() * 1000;
 
-/** The host may have lost it. To say so at every opening would show the host who had just been rung. */
-async function remindHost() {
-  const made = periodS() && (await subscription());
+const noteVisit = () => Promise.all([note("periodS", periodS()), note("openedMs", Date.now())]);
+
+/** The host or the push service may have lost it. To say so at every opening would show the host who had just been rung. */
+async function keepAlive() {
+  if (!periodS()) return;
+  await noteVisit();
+  const made = await subscription();
   if (made && isOverdue()) await askHost("wake/subscribe", { endpoint: made.endpoint, period_s: periodS() });
+  if (made) return;
+  const { pushManager } = await navigator.serviceWorker.ready;
+  const renewedS = await renew(pushManager, askHost, periodS());
+  // She may have turned them off meanwhile.
+  if (!periodS()) return void (await subscription())?.unsubscribe();
+  localStorage.setItem(PERIOD, String(renewedS));
+  withdrawDeaf();
 }
 
 /** @param {boolean} hasPhone */
@@ -128,8 +127,8 @@ export function show(hasPhone) {
   $("button", "wake-on").hidden = isOn || !isPossible;
   $("button", "wake-off").hidden = !periodS();
   $("span", "keep-open").hidden = isOn;
-  $("span", "may-close").hidden = !isOn;
-  $("span", "may-close").textContent = isOn ? words.mayClose : "";
+  $("span", "may-close").hidden = !periodS();
+  $("span", "may-close").textContent = isOn ? words.mayClose : periodS() ? words.wakeStopped : "";
 }
 
 /** @param {() => Promise<void>} change */
@@ -141,6 +140,6 @@ const showing = (change) => async () => {
 act($("button", "wake-on"), showing(turnOn));
 act($("button", "wake-off"), showing(turnOff));
 look()
-  .then(remindHost)
+  .then(keepAlive)
   .catch(() => {});
 setInterval(() => look().catch(() => {}), 2000);

@@ -3,11 +3,13 @@
 import "./service-worker.js";
 import { steadyMs } from "./clocks.js";
 import { initSync } from "./core.js";
+import { requestOfHost } from "./host-request.js";
 import { BEAT_MS, NAME, PATIENCE_S } from "./name.js";
 import { Reading } from "./reading.js";
 import * as ringing from "./ringing.js";
 import { Run } from "./run.js";
 import { Storage } from "./storage.js";
+import { renew } from "./subscribing.js";
 import { note, noted } from "./wake-notes.js";
 import { language, setLanguage } from "./words.js";
 
@@ -17,6 +19,9 @@ const [READ_MS, LIMIT_MS] = [20_000, 45_000];
 const DIAL_STEP_MS = 1000;
 /** A turn ends a whole number of these after it hung up. Else a second push could time how long it rang. */
 const END_STEP_MS = 5000;
+/** From asking for a notification until it looks whether that shows, and the most that a renewal may take. */
+const [SHOWN_MS, RENEW_MS] = [500, 10_000];
+const DAY_MS = 86_400_000;
 
 const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 /** @param {number} ms */
@@ -177,6 +182,34 @@ async function checkUnlessOpen(pushedMs, limit) {
   }
 }
 
+/** It ends before any decrypting begins, so the time of its requests shows no alert. */
+async function subscribeAgain() {
+  // Her own turning off takes the notes.
+  if (!(await noted("language"))) return;
+  const [{ pushManager }, limit] = [worker.registration, AbortSignal.timeout(RENEW_MS)];
+  const renewed = renew(
+    pushManager,
+    (path, body) => requestOfHost(path, body, limit),
+    await noted("periodS"),
+  );
+  const hasFailed = await Promise.race([renewed.then(() => false), aborted(limit).then(() => true)]).catch(
+    () => true,
+  );
+  if (!hasFailed) return ringing.withdrawDeaf();
+  // One that is still there may have pushes left, and each tries again. She is told all the same.
+  await ringing.tellOfDeafness();
+}
+
+/** Firefox ends a subscription after 16 pushes that show nothing. A new one gets fewer with each day since her last visit. */
+async function renewIfUnseen() {
+  await sleep(SHOWN_MS);
+  if (await ringing.isWakingShown()) return;
+  const unseen = ((await noted("unseen")) ?? 0) + 1;
+  const days = Math.abs(Date.now() - ((await noted("openedMs")) ?? 0)) / DAY_MS;
+  await note("unseen", unseen);
+  if (unseen >= Math.floor(8 / (1 + 2 * days))) await subscribeAgain();
+}
+
 /** Pushes take turns. @type {Promise<unknown>} */
 let turns = Promise.resolve();
 
@@ -189,6 +222,7 @@ function onPush() {
     await ringing.tellOfWaking(await noted("checkedMs"));
     await before;
     hungUpMs = undefined;
+    await renewIfUnseen().catch(reportError);
     if (steadyMs() < pushedMs + READ_MS) await checkUnlessOpen(pushedMs, limit).catch(reportError);
     if (hungUpMs !== undefined) await sleep(END_STEP_MS - ((steadyMs() - hungUpMs) % END_STEP_MS));
   }
@@ -196,5 +230,17 @@ function onPush() {
   return turns;
 }
 
+/** The browser or its push service has ended the subscription. */
+function onChange() {
+  turns = turns
+    .then(async () => {
+      setLanguage((await noted("language")) ?? language);
+      await subscribeAgain();
+    })
+    .catch(reportError);
+  return turns;
+}
+
+worker.addEventListener("pushsubscriptionchange", (event) => event.waitUntil(onChange()));
 worker.addEventListener("push", (event) => event.waitUntil(onPush()));
 worker.addEventListener("message", ({ data }) => data === "take over" && worker.skipWaiting());

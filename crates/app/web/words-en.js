@@ -54,6 +54,9 @@ export const en = {
   /** @type {One} */
   waiting: (name) => `Alerts from ${name} begin once they have added this phone.`,
   /** @type {One} */
+  notAdded: (name) =>
+    `Joining ${name} has not worked yet. The invitation may have been used or withdrawn. Ask whether they have your code, or for a new invitation.`,
+  /** @type {One} */
   inDoubt: (name) =>
     `It is not certain that ${name} still sends to this phone. If this lasts, ask for a new invitation.`,
   /** @type {One} */
@@ -150,6 +153,9 @@ export const en = {
   otherFederation: "It is for another group's Lantern. Open its own link, or use another browser.",
   unknownOrganizer: "Lantern does not know this organizer, or could not reach its servers.",
   spentInvitation: "It was used before you left, and works only once. Ask the organizer for a new one.",
+  joinedAlready: "This phone has joined with this invitation already",
+  usedHere: "This invitation works only once, so ask the organizer for a new one",
+  termsChanged: "The terms have changed since you may have read them. Read them, and choose again.",
   noDirectory: "Lantern could not check it from this address. Check your connection and the link.",
   notStored: "The browser could not store that. Make room on this device before you close Lantern.",
   interrupted: "Lantern restarted meanwhile. Look whether it was done, and try again if not.",
@@ -311,6 +317,8 @@ export const en = {
   waking: "Lantern checks while closed",
   notWokenYet: "It has not been woken yet.",
   mayClose: "While Lantern is closed, alerts come later, and may not come until you open it.",
+  wakeStopped: "Its checks while closed have stopped. See Settings.",
+  wakeAgain: "Open Lantern to start them again.",
   wakeEnded: "The browser has stopped waking Lantern. No alert comes while it is closed.",
   wakeOverdue: "Lantern has missed its checks, so keep it open. If this lasts, turn them on again.",
   wakeUnfit: "This browser cannot wake Lantern, so keep it open.",

@@ -50,6 +50,8 @@ export const es = {
   hasBlocked: (name, person) => `${person} ha bloqueado a ${name}.`,
   nobody: "Ha bloqueado o dejado todas las organizaciones.",
   waiting: (name) => `Las alertas de ${name} empezarán cuando agregue este teléfono.`,
+  notAdded: (name) =>
+    `La inscripción con ${name} aún no ha funcionado. Puede que la invitación ya se haya usado o retirado. Pregunte si tienen su código, o pida una nueva.`,
   inDoubt: (name) =>
     `No es seguro que ${name} siga enviando a este teléfono. Si esto dura, pida una nueva invitación.`,
   unenrolled: (name) =>
@@ -130,6 +132,9 @@ export const es = {
   otherFederation: "Es para el Lantern de otro grupo. Abra su propio enlace o use otro navegador.",
   unknownOrganizer: "Lantern no conoce a esta organización, o no pudo contactar con sus servidores.",
   spentInvitation: "Se usó antes de su baja y solo sirve una vez. Pida una nueva a la organización.",
+  joinedAlready: "Este teléfono ya se inscribió con esta invitación",
+  usedHere: "Esta invitación solo sirve una vez, así que pida una nueva a la organización",
+  termsChanged: "Las condiciones han cambiado desde que pudo leerlas. Léalas y vuelva a elegir.",
   noDirectory: "Lantern no pudo comprobarla desde esta dirección. Revise su conexión y el enlace.",
   notStored: "El navegador no pudo guardarlo. Libere espacio en este dispositivo antes de cerrar Lantern.",
   interrupted: "Lantern se reinició mientras tanto. Mire si se hizo y, si no, inténtelo de nuevo.",
@@ -267,6 +272,8 @@ export const es = {
   waking: "Lantern busca alertas estando cerrado",
   notWokenYet: "Aún no se ha despertado.",
   mayClose: "Con Lantern cerrado, las alertas tardan más y puede que no lleguen hasta que lo abra.",
+  wakeStopped: "Ya no busca alertas estando cerrado. Vea los ajustes.",
+  wakeAgain: "Abra Lantern para reanudarlo.",
   wakeEnded: "El navegador dejó de despertar a Lantern. No llegan alertas mientras está cerrado.",
   wakeOverdue:
     "Lantern no ha podido buscar alertas, así que manténgalo abierto. Si sigue así, actívelo de nuevo.",
