@@ -1,4 +1,4 @@
-# Open: her answer can be taken for weaker terms than she read
+# Her answer could be taken for weaker terms than she read
 
 **Found by** the model that mended [`open-question-changes-unasked`](open-question-changes-unasked.md), as what that fix leaves.
 
@@ -6,6 +6,10 @@
 
 **Cause.** An answer names a way of reading, and is applied to whichever question is open.
 
-**Untried cure.** Let an answer carry the terms that were shown, and refuse it if they have changed. That changes the library's interface and the command.
+**Fix.** The phone stores the best terms that it has offered since her last answer, or since it put a question to her. An answer under worse ones is refused once, and the command and the app show the new terms. Her next answer is taken.
 
-**Test.** `her_answer_is_not_for_weaker_terms_than_those_that_she_read`, which is expected to fail.
+We did not let an answer carry its terms. A bare `agree light-reads` must go on working, and that is the form in which the bug showed.
+
+**Cost.** One who did read the second question must answer twice. So must a script that changes the way of reading after the terms have become worse.
+
+**Test.** `her_answer_is_not_for_weaker_terms_than_those_that_she_read`.

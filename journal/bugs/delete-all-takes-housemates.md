@@ -1,4 +1,4 @@
-# Open: "Delete all for Cara" takes alerts that were for Eli too
+# "Delete all for Cara" took alerts that were for Eli too
 
 **Found by** a model that tested the app.
 
@@ -8,6 +8,6 @@
 
 **What failed.** We first guessed that the two had one owner, and made an answer for each name. The test for that passed without the change, since their owners differ already.
 
-**The cure, which is untried.** When a deletion is for one name, list a folded copy that bears another in its place.
+**Fix.** When a deletion is for one name, a folded copy that bears another is listed in its original's place. That holds for `lantern member delete --all --enrolment N` too. Deleting one alert, or everybody's, still takes the copy.
 
-**Test.** `crates/app/browser/slips.test.js` expects it.
+**Tests.** `deleting_all_for_her_lists_the_copies_that_came_under_his_name`, and a step of `crates/app/browser/slips.test.js`.

@@ -1,4 +1,4 @@
-# Open: a choice of whole reads at the whole pace is forgotten
+# A choice of whole reads at the whole pace was forgotten
 
 **Found by** the model that [checked release 0.8.0](../checking-0.8.0.md). We then changed the manual, and not the program.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Consent::with` stores a way of reading only together with the terms of a light pace, and there are none yet.
 
-**Untried cure.** Store the way by itself. `unasked_way` already keeps a whole reader to whole pages, and asks her if they take more data than she agreed to.
+**Fix.** That choice is stored with terms that cover no data. When the light pace comes she reads whole pages if her word for the whole pace covers them, and is otherwise asked. No stored row changes its shape.
 
-**Test.** `whole_reads_that_she_chose_at_the_whole_pace_hold_at_the_light_one`, which is expected to fail.
+**Test.** `whole_reads_that_she_chose_at_the_whole_pace_hold_at_the_light_one`.

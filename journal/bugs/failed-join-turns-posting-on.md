@@ -1,4 +1,4 @@
-# Open: a join or leave that fails still changes the phone's settings
+# A join or leave that failed still changed the phone's settings
 
 **Found by** a model that tested the command-line clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The commands store those choices before they try to join or leave.
 
-**Untried cure.** Store them in the same write as the join or the leave.
+**Fix.** They are stored in the same write as the join or the leave, and not at all if that fails. The app's join had the same fault, and uses the same code.
 
-**Test.** None yet.
+**Test.** `a_join_or_leave_that_fails_changes_no_setting`, on real processes.

@@ -1,4 +1,4 @@
-# Open: a phone says too late that it is cut off when pages have just become faster
+# A phone said too late that it was cut off when pages had just become faster
 
 **Found by** a model that checked a record of loads against the promises.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `State::gap_after_ms` lets a coming version lengthen the least time to the next page, but never shorten it.
 
-**Untried cure.** Take the least time from the coming version's first page, even if that is sooner. It must raise no false alarm for a version that is published late.
+**Fix.** Where a faster pace begins before the next page was due, the phone expects that page when the new pace has it. A version that came by hand may never be published, so with one of those it still allows the old pace's page its usual time.
 
-**Test.** `a_phone_says_in_time_that_it_is_cut_off_though_pages_have_just_become_faster`, which is expected to fail.
+**Cost.** If relays serve a much faster version and then start it late, a phone can say `CUT OFF` until the next page.
+
+**Test.** `a_phone_says_in_time_that_it_is_cut_off_though_pages_have_just_become_faster`.

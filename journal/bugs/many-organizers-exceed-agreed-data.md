@@ -1,4 +1,4 @@
-# Open: a member of many organizers takes more data than she agreed to
+# A member of many organizers took more data than she agreed to
 
 **Found by** the model that [reviewed encrypted reads](../encrypted-reads-review.md#what-is-left).
 
@@ -6,6 +6,8 @@
 
 **Cause.** What her word covers, and whether whole pages take less, are both reckoned for a question of two slots.
 
-**Untried cure.** Reckon both for her own number of slots. Her change to whole pages would show relays roughly how many organizers she has, as [her slots do already](front-counts-organizers.md).
+**Fix.** Both are reckoned for her own organizers, whose data she is shown at each join. So she reads whole pages wherever those are no larger than her answers.
 
-**Test.** `a_member_of_nine_organizers_takes_no_more_data_than_her_word_covers`, which is expected to fail.
+**Cost.** Relays can tell from her whole reads that she has more than a few organizers, as [her slots showed already](front-counts-organizers.md).
+
+**Test.** `a_member_of_nine_organizers_takes_no_more_data_than_her_word_covers`.

@@ -17,4 +17,4 @@ We did not count a run as it began, which would have saved a write. A run with n
 **Cost.** Two more small writes in most runs. A phone whose last run was cut short does not share the replicas' newest-first scan with others.
 The first run after an absence still goes newest first, and moves no cursor if it is cut short.
 
-**Tests.** `simulation/subscribed/encrypted/short_runs.rs`. On real processes the alert came in the second run, four times of four, and in Chromium in the second visit. [Very short runs](killed-within-the-lookback.md) still get nowhere.
+**Tests.** `simulation/subscribed/encrypted/short_runs.rs`. On real processes the alert came in the second run, four times of four, and in Chromium in the second visit. [Very short runs](killed-within-the-lookback.md) needed a fix of their own.

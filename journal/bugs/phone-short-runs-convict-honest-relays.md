@@ -14,4 +14,6 @@ A run waits up to 8 s for an audit before it is first current. A long queue of a
 
 **A bug in the first fix.** Such an audit also kept every day's keys, so a model that tested the fix recovered a deleted alert after three days. Keys now go after a day whatever is pending. The test is `an_audit_that_stays_pending_keeps_keys_for_a_day_at_most`.
 
+**Another.** The excuses were too wide, and [let liars stall an audit](any-excuse-stalled-an-audit.md).
+
 **Tests.** `runs_that_are_too_short_for_an_audit_convict_nobody`, and the three after it.

@@ -8,9 +8,9 @@
 
 **Fix.** The relays that take her reply date their answers, and the phone keeps the earliest date. After a reboot it begins there, or by its own clock if that is earlier. It makes no new request.
 
-A join by a link also keeps the date of the site that gave it the directory. That covers someone who carries her code, or reaches no relay.
+A join by a link also keeps the date of the site that gave it the directory. That covers someone who carries her code, or reaches no relay. The browser app does the same, which covers a tab that is closed before its first page.
 
-**Still open** if she joins from a folder and posts nothing before the reboot, or if the browser app is closed between her join and its first page. Nothing but the slip then bounds the time of her join.
+**Still open** if she joins from a folder and posts nothing before the reboot. Nothing but the slip then bounds the time of her join.
 
 | Design | Why not |
 | --- | --- |
@@ -18,6 +18,7 @@ A join by a link also keeps the date of the site that gave it the directory. Tha
 | Date the reply, and have the agent hold one that is dated ahead | She misses the same alerts as if her clock were trusted, since she is not enrolled while it is held. So does every phone with a fast clock that never reboots, and those lose nothing today |
 | Date the reply, and have a notice tell the phone to go back | A relay would see a request that a notification caused |
 | Round the day to a week | Shows less, but still shows |
+| Begin with the newest directory in her folder | Shows nothing new, but that can be months of pages |
 | Read all that relays hold | Shows nothing, but by default relays keep pages for ever |
 
 **Left to try.** The agent enrols a reply that is dated ahead, and at that date sends her again what it has sent since. Phones drop repeats, so that loses and shows nothing. It needs a new reply format, and a timer and a resend for one person in the outbox.

@@ -1,4 +1,4 @@
-# Open: a used or withdrawn link says "Joining…" for ever
+# A used or withdrawn link said "Joining…" for ever
 
 **Found by** models that tested the app.
 
@@ -7,6 +7,10 @@ Her own used link also offers Join, which does nothing. The phone cannot tell th
 
 **Cause.** The agent refuses the reply, but has no way to tell that phone so. A phone that waits looks the same as one whose organizer is away.
 
-**The cure, which is untried.** Once the organizer's computer has been seen on for some minutes since the reply was posted, say that the link has probably been used. For her own link, say that she has joined already.
+**Fix.** The app judges by the outcome. If five minutes of pages pass and she is not enrolled, it says that joining has not worked yet, and what to ask the organizer. That is in red if no other alert can reach her. For a link that this phone has used, it says that she has joined already, or that she needs a new one, and offers no Join.
 
-**Tests.** Two steps of `crates/app/browser/slips.test.js` expect it, for another phone's link and for her own.
+We did not wait for the organizer's computer to be seen on, since no alert reaches her in either case.
+
+**Limit.** A link is still not known for her own if she left under release 0.7.0, or carried her code and left before it was accepted. She then hears after five minutes.
+
+**Tests.** Two steps of `crates/app/browser/slips.test.js`, for another phone's link and for her own.
