@@ -14,7 +14,8 @@ use crate::table::Part;
 
 /// The questions that take a panel of the matrix in turn, while it and their sums are in the cache.
 const BATCH: usize = 480;
-/// So few take each panel as it is made, and the matrix never leaves the cache. More do better with longer panels.
+/// So few take each panel as it is made, and the matrix never leaves the cache. In limbs, more do better with
+/// longer panels.
 const FEW: usize = 16;
 
 /// One part of a table, ready for any question of its bucket and layout. Threads can share it.
@@ -53,7 +54,7 @@ impl Answers {
         let mut answers = Self::new(questions.len());
         let mut room = zeros(0);
         for part in parts {
-            if questions.len() <= FEW {
+            if questions.len() <= FEW || !processor.has_limbs() {
                 let mut sums = Sums::new((public.shape, processor), part.bytes, questions);
                 let shared = prepare((public, processor), &part, &mut |it| sums.add(it));
                 answers.shared.extend(shared);

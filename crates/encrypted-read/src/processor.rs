@@ -24,6 +24,13 @@ impl Default for Processor {
 }
 
 impl Processor {
+    pub(crate) fn has_limbs(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        return self.limbs.is_some();
+        #[cfg(not(target_arch = "x86_64"))]
+        false
+    }
+
     /// All that this machine has, with their names. The fastest is last.
     pub fn all() -> Vec<(&'static str, Self)> {
         let plain = |arch| Self {

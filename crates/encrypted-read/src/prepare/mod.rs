@@ -56,11 +56,13 @@ thread_local! {
 struct Room {
     shape: Shape,
     orbits: Orbits,
-    /// One for each digit. The first holds the masks until then.
+    /// One for each digit. The first two hold the masks until then.
     squares: Vec<Squares>,
     /// One group's rows, and the masks, for one band of residues. Each has a line for each value.
     rows: AVec<i32>,
     masks: AVec<i32>,
+    /// One block's square of one digit.
+    square: AVec<i32>,
 }
 
 impl Room {
@@ -71,6 +73,7 @@ impl Room {
             squares: Vec::from_iter((0..shape.digits()).map(|_| Squares::new(shape.fold))),
             rows: zeros(N * BAND),
             masks: zeros(N * BAND),
+            square: zeros(shape.fold * shape.fold),
         }
     }
 }
@@ -131,14 +134,15 @@ impl WithSimd for Work<'_> {
         for band in 0..bands {
             self.select(simd, band);
             let masks = self.room.masks.chunks_exact(fold * BAND);
-            for (square, masks) in self.room.squares[0].each().zip(masks) {
+            for (square, masks) in self.room.squares[1].each().zip(masks) {
                 transpose(masks, BAND, &mut square[band * BAND * fold..]);
             }
         }
-        for (block, square) in self.room.squares[0].each().enumerate() {
+        let (turned, masks) = self.room.squares.split_at_mut(1);
+        for (block, (square, out)) in masks[0].each().zip(turned[0].each()).enumerate() {
             square[bands * BAND * fold..].fill(0);
             RING.split(simd, square, fold, blocks + block);
-            self.room.orbits.points_to_turns(simd, block, square);
+            self.room.orbits.points_to_turns(simd, block, square, out);
         }
 
         let mut shared = self.switch(simd);
@@ -146,11 +150,12 @@ impl WithSimd for Work<'_> {
             orbits,
             squares,
             rows,
+            square,
             ..
         } = self.room;
         for (digit, squares) in squares.iter_mut().enumerate() {
-            for (block, square) in squares.each().enumerate() {
-                orbits.turns_to_points(simd, block, square);
+            for (block, turns) in squares.each().enumerate() {
+                orbits.turns_to_points(simd, block, turns, square);
                 RING.join(simd, square, fold, blocks + block);
                 // The room for rows holds as many bands as there are blocks.
                 let groups = square[..bands * BAND * fold].chunks(rows.len());

@@ -1,14 +1,16 @@
 //! How τ moves a polynomial's values. It takes the points of each block round one cycle.
 
+use std::slice;
+
+use bytemuck::{cast_slice, cast_slice_mut};
 use pulp::Simd;
 
-use crate::modular::{vectors, zeros};
+use crate::modular::vectors;
 use crate::ring::{N, turned_place};
 use crate::shape::Shape;
 
-/// So many columns of a square move together, as one or more vectors.
+/// So many neighbouring columns of a square make one or more vectors.
 const STRIP: usize = 16;
-type Row = [i32; STRIP];
 
 pub(super) struct Orbits {
     fold: usize,
@@ -49,73 +51,93 @@ impl Orbits {
         }
     }
 
-    /// A square has a column for each point x, and a row for each point y. This moves each number to row i
-    /// of its column, where i turns take y to x.
+    /// A square has a column for each point x, and a row for each point y. This puts each number in row i
+    /// of its column of `out`, where i turns take y to x.
     #[inline(always)]
-    pub(super) fn points_to_turns<S: Simd>(&self, simd: S, block: usize, square: &mut [i32]) {
+    pub(super) fn points_to_turns<S: Simd>(
+        &self,
+        simd: S,
+        block: usize,
+        square: &[i32],
+        out: &mut [i32],
+    ) {
         let points = &self.points[block * self.fold..];
-        self.reflect(simd, block, square, |turn| points[turn], |turn| turn);
+        self.reflect(
+            simd,
+            block,
+            (square, |turn| points[turn]),
+            (out, |turn| turn),
+        );
     }
 
     /// The reverse of [`Self::points_to_turns`].
     #[inline(always)]
-    pub(super) fn turns_to_points<S: Simd>(&self, simd: S, block: usize, square: &mut [i32]) {
+    pub(super) fn turns_to_points<S: Simd>(
+        &self,
+        simd: S,
+        block: usize,
+        square: &[i32],
+        out: &mut [i32],
+    ) {
         let points = &self.points[block * self.fold..];
-        self.reflect(simd, block, square, |turn| turn, |turn| points[turn]);
+        self.reflect(
+            simd,
+            block,
+            (square, |turn| turn),
+            (out, |turn| points[turn]),
+        );
     }
 
-    /// In a column whose point has place m in the cycle, row `to(i)` gets what row `from(m − i)` had.
+    /// In a column whose point has place m in the cycle, row `to(i)` gets what row `from(m − i)` has.
     ///
-    /// Each column turns by another amount, so this is a barrel shifter: one pass for each bit of m.
+    /// The places of a strip's points are evenly spaced round the cycle. So rows that are so spaced mix only with
+    /// each other, and a barrel shifter can turn each column of them in registers.
     #[inline(always)]
     fn reflect<S: Simd>(
         &self,
         simd: S,
         block: usize,
-        square: &mut [i32],
-        from: impl Fn(usize) -> usize,
-        to: impl Fn(usize) -> usize,
+        (square, from): (&[i32], impl Fn(usize) -> usize),
+        (out, to): (&mut [i32], impl Fn(usize) -> usize),
     ) {
-        let (fold, strips) = (self.fold, self.fold / STRIP);
-        let square = square.as_chunks_mut::<STRIP>().0;
-        let turns = self.turns[block * fold..][..fold].as_chunks::<STRIP>().0;
-        let mut room = zeros(2 * fold * STRIP);
-        let (mut rows, mut moved) = room.as_chunks_mut::<STRIP>().0.split_at_mut(fold);
-        for (strip, turns) in turns.iter().enumerate() {
-            for (index, row) in rows.iter_mut().enumerate() {
-                *row = square[from((fold - index) & (fold - 1)) * strips + strip];
+        let (fold, gap, width) = (self.fold, self.fold / STRIP, self.fold / S::U32_LANES);
+        let (square, out) = (S::as_simd_u32s(cast_slice(square)).0, vectors::<S>(out).0);
+        let turns = self.turns[block * fold..][..fold].chunks_exact(S::U32_LANES);
+        for (column, turns) in turns.enumerate() {
+            let mut masks = [simd.splat_u32s(0); STRIP.ilog2() as usize];
+            for (bit, mask) in (gap.ilog2()..).zip(&mut masks) {
+                for (lane, turn) in cast_slice_mut(slice::from_mut(mask)).iter_mut().zip(turns) {
+                    *lane = -(turn >> bit & 1);
+                }
             }
-            for bit in 0..fold.ilog2() {
-                let moves = turns.map(|it| -(it >> bit & 1));
-                let (start, end) = rows.split_at(fold - (1 << bit));
-                let (out, still) = (moved.split_at_mut(1 << bit), rows.split_at(1 << bit));
-                choose(simd, &moves, end, still.0, out.0);
-                choose(simd, &moves, start, still.1, out.1);
-                std::mem::swap(&mut rows, &mut moved);
-            }
-            for (index, row) in rows.iter().enumerate() {
-                square[to(index) * strips + strip] = *row;
+            let least = turns[0] as usize % gap;
+            for first in 0..gap {
+                let mut rows = [masks[0]; STRIP];
+                for (nth, row) in rows.iter_mut().enumerate() {
+                    let turn = (fold + least - first - gap * nth) & (fold - 1);
+                    *row = square[from(turn) * width + column];
+                }
+                let rows = shifted::<S, 2>(simd, shifted::<S, 1>(simd, rows, masks[0]), masks[1]);
+                let rows = shifted::<S, 8>(simd, shifted::<S, 4>(simd, rows, masks[2]), masks[3]);
+                for (nth, row) in rows.into_iter().enumerate() {
+                    out[to(first + gap * nth) * width + column] = row;
+                }
             }
         }
     }
 }
 
-/// Takes each number from `moved` where its column's mask is set, and otherwise from `still`.
+/// Moves the columns whose mask is set down by so many rows, round in a circle.
 #[inline(always)]
-fn choose<S: Simd>(simd: S, mask: &Row, moved: &[Row], still: &[Row], out: &mut [Row]) {
-    let [mask, moved, still] = [mask, moved.as_flattened(), still.as_flattened()]
-        .map(|it| S::as_simd_u32s(bytemuck::cast_slice(it)).0);
-    let each = STRIP / S::U32_LANES;
-    for (index, ((out, &moved), &still)) in vectors::<S>(out.as_flattened_mut())
-        .0
-        .iter_mut()
-        .zip(moved)
-        .zip(still)
-        .enumerate()
-    {
-        *out = simd.xor_u32s(
-            still,
-            simd.and_u32s(simd.xor_u32s(still, moved), mask[index % each]),
-        );
+fn shifted<S: Simd, const BY: usize>(
+    simd: S,
+    rows: [S::u32s; STRIP],
+    mask: S::u32s,
+) -> [S::u32s; STRIP] {
+    let mut out = rows;
+    for (nth, out) in out.iter_mut().enumerate() {
+        let change = simd.xor_u32s(*out, rows[(nth + STRIP - BY) % STRIP]);
+        *out = simd.xor_u32s(*out, simd.and_u32s(change, mask));
     }
+    out
 }
