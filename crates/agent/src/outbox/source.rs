@@ -17,6 +17,7 @@ use crate::error::{Error, Result};
 use crate::roster::person::Person;
 use crate::roster::{Roster, TooSoon, rows};
 use crate::store::{SealedRows, Store, unless_damaged};
+use crate::threads::pace;
 
 /// The most recipients that go to a writer at once. Each costs ten times the memory there.
 const BATCH_RECIPIENTS: usize = 64;
@@ -49,6 +50,7 @@ impl lantern_sending::Source for Source<'_> {
     /// Those are not to go whose alert has ended, who have no phone, or whose text cannot be made. The
     /// last are held.
     fn next(&self, backlog: &mut VecDeque<Notification>) -> Result<Vec<Batch>> {
+        pace();
         let Some(number) = backlog.front().map(|it| it.alert) else {
             return Ok(Vec::new());
         };
