@@ -104,7 +104,8 @@ These ten explain today's design, in the order in which to read them.
 | [Following a desk: where the agent's phone lives, and passing each alert on once](following-a-desk.md) | 0.8.0 | Stands |
 | [Keeping a surge out of an offer's timing](offer-timing.md) | 0.1.0 | Stands |
 | [One owner of a column's fate](one-owner-of-a-column.md) | 0.6.0 | Stands |
-| [The largest agent at the light pace](largest-agent.md) | 0.6.0 | Stands |
+| [The largest agent at the light pace](largest-agent.md) | 0.6.0 | In part: [the-agents-start](the-agents-start.md) |
+| [The agent's start, and what the columns can hold](the-agents-start.md) | 0.9.0 | Stands |
 | [An agent on a thin link](thin-links.md) | 0.4.0 | In part: [thin-links-and-channels](thin-links-and-channels.md) |
 | [A thin link at the light pace](thin-links-and-channels.md) | 0.6.0 | Stands |
 | [A budget for real work](budget-for-real-work.md) | 0.9.0 | Stands |
