@@ -14,6 +14,6 @@ mod replica;
 mod slots;
 
 pub use front::{CallerId, Cost, Counts, FairQueue, Front, Output, PhoneId};
-pub use partner::{Done, Job, Lane, Partner, Prepared, QuestionStore};
+pub use partner::{Again, Done, Job, Lane, Partner, Prepared, QuestionStore};
 pub use replica::{Now, Replica, fellow_replicas};
 pub use slots::Slots;

@@ -344,7 +344,7 @@ fn carried<T: Frame>(frame: &T) -> T {
 }
 
 impl QuestionStore for Questions {
-    fn put(&self, id: QuestionId, bytes: Bytes) {
+    fn put(&self, id: QuestionId, bytes: Bytes, _: lantern_front::Again) {
         self.0.lock().insert(id, bytes);
     }
 

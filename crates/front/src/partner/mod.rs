@@ -36,7 +36,7 @@ use client::{Client, Held, Opened, Reading};
 pub use job::{Done, Job, Lane, Prepared};
 use job::{LinkId, Outcome, Reader, Spot, Sums, Unopened};
 use keys::Keyring;
-pub use questions::QuestionStore;
+pub use questions::{Again, QuestionStore};
 use questions::{Offer, Questions};
 use scans::Scans;
 

@@ -27,11 +27,14 @@ const ERRANDS_IN_A_JOB: usize = 16;
 /// Where questions outlast their subscriptions and a restart, so that a phone sends hers only once.
 /// Any may be lost, since she can send it again. Only jobs call this.
 pub trait QuestionStore: Send + Sync {
-    /// The bytes are [`Question::to_stored`]. It must not block.
-    fn put(&self, id: QuestionId, bytes: Bytes);
+    /// It must not block. With no room for the bytes now, it can have them `again` later.
+    fn put(&self, id: QuestionId, bytes: Bytes, again: Again);
     /// It may block, and may give damaged bytes.
     fn get(&self, id: QuestionId) -> Option<Bytes>;
 }
+
+/// Makes a question's stored bytes anew while it is in memory, and does not keep it there.
+pub type Again = Box<dyn FnOnce() -> Option<Bytes> + Send>;
 
 pub(super) type Store = Option<Arc<dyn QuestionStore>>;
 
@@ -325,18 +328,25 @@ impl Opening {
     fn decode(&self, store: &Store) -> Result<Arc<Decoded>, Trouble> {
         let (id, ground) = (self.offer.question, self.ground.clone());
         let basis = self.ground.basis().ok_or(Trouble::Invalid)?;
-        let question = match (&self.offer.bytes, &self.decoded) {
-            (None, Some(decoded)) => return Ok(decoded.clone()),
-            (None, None) => (store.as_ref().and_then(|it| it.get(id)))
-                .and_then(|it| Question::from_stored(basis, id, &it))
-                .ok_or(Trouble::Unasked)?,
-            (Some(bytes), _) => {
-                let question = Question::decode(basis, bytes).filter(|it| it.id() == id);
-                let question = question.ok_or(Trouble::Invalid)?;
-                (store.iter()).for_each(|it| it.put(id, question.to_stored(basis, bytes)));
-                question
-            }
+        let decoded = |question| Arc::new(Decoded { question, ground });
+        let Some(bytes) = &self.offer.bytes else {
+            let stored = || Question::from_stored(basis, id, &store.as_ref()?.get(id)?);
+            let found = self.decoded.clone().or_else(|| stored().map(decoded));
+            return found.ok_or(Trouble::Unasked);
         };
-        Ok(Arc::new(Decoded { question, ground }))
+        let question = Question::decode(basis, bytes).filter(|it| it.id() == id);
+        let question = question.ok_or(Trouble::Invalid)?;
+        let decoded = self.decoded.clone().unwrap_or_else(|| decoded(question));
+        if let Some(store) = store {
+            let held = Arc::downgrade(&decoded);
+            let again = move || {
+                let Decoded { question, ground } = &*held.upgrade()?;
+                let basis = ground.basis()?;
+                Some(question.to_stored(basis, &question.encode(basis)?))
+            };
+            let stored = decoded.question.to_stored(basis, bytes);
+            store.put(id, stored, Box::new(again));
+        }
+        Ok(decoded)
     }
 }

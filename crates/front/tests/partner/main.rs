@@ -1,6 +1,5 @@
 //! A partner's answers to encrypted reads. testbed/fronts has the tests of fronts and partners together.
 
-mod open;
 mod questions;
 mod readings;
 mod rig;

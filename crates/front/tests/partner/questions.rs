@@ -32,6 +32,29 @@ fn a_question_that_0_8_0_stored_without_a_checksum_is_known_by_its_hash() {
 }
 
 #[test]
+fn a_question_that_the_disk_had_no_time_for_can_be_stored_while_it_is_open() {
+    let mut rig = Rig::new(1);
+    let (mut phone, _ended) = (rig.open(1, &[3]), rig.open(2, &[4]));
+    rig.work();
+    rig.store.0.lock().unwrap().clear();
+    for front in [OWN, OTHER] {
+        rig.tell(front, ToPartner::Close { share: ShareId(2) });
+    }
+    for _ in 0..15 {
+        rig.wait(4000);
+        rig.work();
+    }
+    for (id, again) in rig.store.2.lock().unwrap().drain(..) {
+        (rig.store.0.lock().unwrap()).extend(again().map(|it| (id, it)));
+    }
+    assert_eq!(rig.store.0.lock().unwrap().len(), 1);
+    let mut rig = rig.restarted();
+    rig.open_at(OWN, &mut phone, None);
+    rig.work();
+    assert_eq!(rig.troubles(OWN), []);
+}
+
+#[test]
 fn a_damaged_question_is_asked_for_again_and_its_readings_are_not_stopped() {
     let mut rig = Rig::new(4);
     let mut phone = rig.open(1, &[3]);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use lantern_front::{Job, Lane, Now, Partner, Prepared, QuestionStore, Replica};
+use lantern_front::{Again, Job, Lane, Now, Partner, Prepared, QuestionStore, Replica};
 use lantern_fronts::Archive;
 use lantern_protocol::{Bucket, Directories, PageNumber, RelayId, Word};
 use lantern_serve::Source;
@@ -44,7 +44,11 @@ pub struct View {
 
 /// With how often it has been read.
 #[derive(Default)]
-pub struct Store(pub Mutex<HashMap<QuestionId, Bytes>>, pub AtomicUsize);
+pub struct Store(
+    pub Mutex<HashMap<QuestionId, Bytes>>,
+    pub AtomicUsize,
+    pub Mutex<Vec<(QuestionId, Again)>>,
+);
 
 /// Her question is opened by both fronts, under her number, so that the one partner plays both of her relays.
 pub struct Phone {
@@ -264,8 +268,9 @@ impl Rig {
 }
 
 impl QuestionStore for Store {
-    fn put(&self, id: QuestionId, bytes: Bytes) {
+    fn put(&self, id: QuestionId, bytes: Bytes, again: Again) {
         self.0.lock().unwrap().insert(id, bytes);
+        self.2.lock().unwrap().push((id, again));
     }
 
     fn get(&self, id: QuestionId) -> Option<Bytes> {

@@ -327,7 +327,7 @@ impl Fronts {
 }
 
 impl QuestionStore for Disk {
-    fn put(&self, id: QuestionId, bytes: Bytes) {
+    fn put(&self, id: QuestionId, bytes: Bytes, _: lantern_front::Again) {
         self.0.lock().insert(id, bytes);
     }
 

@@ -11,13 +11,13 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use lantern_feed::Network;
-use lantern_front::QuestionStore;
+use lantern_front::{Again, QuestionStore};
 use lantern_subscription::encrypted::QuestionId;
 use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
 use parking_lot::Mutex;
@@ -29,8 +29,10 @@ const LIFE: Duration = Duration::from_secs(25 * 60 * 60);
 /// The disk keeps this much for the logs, which take under a quarter of it in five minutes.
 const SPARE_BYTES: u64 = 2 << 30;
 const SPARE_FILES: u64 = 10_000;
-/// Questions are not kept while this much waits to be written.
+/// While this much waits to be written, further questions wait without their bytes.
 const UNWRITTEN_BYTES: usize = 128 << 20;
+/// They take about 100 bytes each. A city's relay has a third as many.
+const MOST_WAITING: usize = 250_000;
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
 /// Networks count in so many groups, so that what is remembered of a question says little of an address.
 const GROUPS: usize = 256;
@@ -43,13 +45,18 @@ pub(crate) struct Questions {
     shelf: Arc<Shelf>,
     /// The groups of the latest uploads to the relay's own front, and of those before.
     uploads: Mutex<[HashMap<QuestionId, usize>; 2]>,
-    arrivals: Sender<(QuestionId, usize)>,
+    arrivals: Sender<Arrival>,
 }
+
+/// A question, its group, and how to get its bytes unless they are among the unwritten.
+type Arrival = (QuestionId, usize, Option<Again>);
 
 struct Shelf {
     folder: PathBuf,
     /// With their bytes in all.
     unwritten: Mutex<(HashMap<QuestionId, Bytes>, usize)>,
+    /// The arrivals that the keeper has yet to take.
+    waiting: AtomicUsize,
     files: AtomicU64,
     bytes: AtomicU64,
 }
@@ -121,14 +128,19 @@ impl Questions {
 }
 
 impl QuestionStore for Questions {
-    fn put(&self, id: QuestionId, bytes: Bytes) {
+    fn put(&self, id: QuestionId, bytes: Bytes, again: Again) {
         let group = self.uploads.lock().iter_mut().find_map(|it| it.remove(&id));
         let (unwritten, total) = &mut *self.shelf.unwritten.lock();
-        if *total < UNWRITTEN_BYTES && !unwritten.contains_key(&id) {
+        if unwritten.contains_key(&id) || self.shelf.waiting.load(Relaxed) >= MOST_WAITING {
+            return;
+        }
+        let again = (*total >= UNWRITTEN_BYTES).then_some(again);
+        if again.is_none() {
             *total += bytes.len();
             unwritten.insert(id, bytes);
-            _ = self.arrivals.send((id, group.unwrap_or(PASSED_ON)));
         }
+        self.shelf.waiting.fetch_add(1, Relaxed);
+        _ = self.arrivals.send((id, group.unwrap_or(PASSED_ON), again));
     }
 
     fn get(&self, id: QuestionId) -> Option<Bytes> {
@@ -170,6 +182,7 @@ impl Keeper {
         let shelf = Shelf {
             folder,
             unwritten: Mutex::default(),
+            waiting: 0.into(),
             files: 0.into(),
             bytes: 0.into(),
         };
@@ -183,7 +196,7 @@ impl Keeper {
         }
     }
 
-    fn run(mut self, arrived: Receiver<(QuestionId, usize)>) {
+    fn run(mut self, arrived: Receiver<Arrival>) {
         lower_priority(4);
         self.find_files(SystemTime::now());
         self.make_room(0, SystemTime::now());
@@ -191,13 +204,7 @@ impl Keeper {
             self.shelf.files.store(self.files.len() as u64, Relaxed);
             self.shelf.bytes.store(self.bytes, Relaxed);
             match arrived.recv_timeout(REVIEW_EVERY) {
-                Ok((id, group)) => {
-                    let bytes = self.shelf.unwritten.lock().0[&id].clone();
-                    self.keep((id, group), &bytes, SystemTime::now());
-                    let (unwritten, total) = &mut *self.shelf.unwritten.lock();
-                    unwritten.remove(&id);
-                    *total -= bytes.len();
-                }
+                Ok(arrival) => self.take(arrival, SystemTime::now()),
                 Err(RecvTimeoutError::Timeout) => _ = self.make_room(0, SystemTime::now()),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -216,6 +223,19 @@ impl Keeper {
         let mut files = Vec::from_iter(entries.filter_map(found));
         files.sort();
         (files.into_iter()).for_each(|(at, id, bytes)| self.note((id, id.0[0].into()), at, bytes));
+    }
+
+    fn take(&mut self, (id, group, again): Arrival, now: SystemTime) {
+        self.shelf.waiting.fetch_sub(1, Relaxed);
+        if let Some(again) = again {
+            again().inspect(|bytes| self.keep((id, group), bytes, now));
+            return;
+        }
+        let bytes = self.shelf.unwritten.lock().0[&id].clone();
+        self.keep((id, group), &bytes, now);
+        let (unwritten, total) = &mut *self.shelf.unwritten.lock();
+        unwritten.remove(&id);
+        *total -= bytes.len();
     }
 
     fn keep(&mut self, (id, group): (QuestionId, usize), bytes: &[u8], now: SystemTime) {
@@ -305,6 +325,17 @@ mod tests {
         keeper
     }
 
+    /// No thread takes its arrivals.
+    fn unattended(keeper: &Keeper) -> (Questions, Receiver<Arrival>) {
+        let (arrivals, arrived) = channel();
+        let questions = Questions {
+            shelf: keeper.shelf.clone(),
+            uploads: Mutex::default(),
+            arrivals,
+        };
+        (questions, arrived)
+    }
+
     fn kept(keeper: &Keeper) -> Vec<u8> {
         Vec::from_iter((0..10).filter(|it| keeper.shelf.read(QuestionId([*it; 32])).is_ok()))
     }
@@ -329,13 +360,8 @@ mod tests {
     #[test]
     fn neither_one_network_nor_other_fronts_can_push_out_another_networks() {
         let (folder, now) = (tempfile::tempdir().unwrap(), SystemTime::now());
-        let (mut keeper, (arrivals, arrived)) = (keeper(&folder, 1000), channel());
-        let (shelf, uploads) = (keeper.shelf.clone(), Mutex::default());
-        let questions = Questions {
-            shelf,
-            uploads,
-            arrivals,
-        };
+        let mut keeper = keeper(&folder, 1000);
+        let (questions, arrived) = unattended(&keeper);
         for nth in 0..100 {
             let (id, bytes) = (QuestionId([nth; 32]), Bytes::from(vec![nth; 100]));
             match nth {
@@ -343,8 +369,8 @@ mod tests {
                 3..50 => questions.note_upload(id, Network(99)),
                 _ => {}
             }
-            questions.put(id, bytes.clone());
-            keeper.keep(arrived.recv().unwrap(), &bytes, now);
+            questions.put(id, bytes, Box::new(|| None));
+            keeper.take(arrived.recv().unwrap(), now);
         }
         assert_eq!((kept(&keeper), keeper.bytes), (vec![0, 1, 2], 1000));
     }
@@ -376,17 +402,29 @@ mod tests {
     #[test]
     fn a_stuck_disk_blocks_nobody_and_its_queue_is_bounded() {
         let folder = tempfile::tempdir().unwrap();
-        let (shelf, (arrivals, _never_read)) = (keeper(&folder, 0).shelf, channel());
-        let (questions, bytes) = (
-            Questions {
-                shelf,
-                uploads: Mutex::default(),
-                arrivals,
-            },
-            Bytes::from(vec![0; 1 << 20]),
-        );
-        (0..=255).for_each(|it| questions.put(QuestionId([it; 32]), bytes.clone()));
+        let (questions, arrived) = unattended(&keeper(&folder, 0));
+        let bytes = Bytes::from(vec![0; 1 << 20]);
+        let put = |it| questions.put(QuestionId([it; 32]), bytes.clone(), Box::new(|| None));
+        (0..=255).for_each(put);
         let waiting = (0..=255).filter_map(|it| questions.get(QuestionId([it; 32])));
         assert_eq!(waiting.count(), UNWRITTEN_BYTES >> 20);
+        (0..MOST_WAITING).for_each(|_| put(255));
+        assert_eq!(arrived.try_iter().count(), MOST_WAITING);
+    }
+
+    #[test]
+    fn a_question_that_the_disk_had_no_time_for_is_stored_later() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut keeper = keeper(&folder, 1000);
+        let (questions, arrived) = unattended(&keeper);
+        let large = vec![0; UNWRITTEN_BYTES].into();
+        questions.put(QuestionId([0; 32]), large, Box::new(|| None));
+        for (nth, is_open) in [(1, true), (2, false)] {
+            let bytes = Bytes::from(vec![nth; 100]);
+            let again = is_open.then(|| bytes.clone());
+            questions.put(QuestionId([nth; 32]), bytes, Box::new(|| again));
+        }
+        (arrived.try_iter()).for_each(|it| keeper.take(it, SystemTime::now()));
+        assert_eq!(kept(&keeper), [1]);
     }
 }

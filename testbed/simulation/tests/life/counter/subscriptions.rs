@@ -20,7 +20,7 @@ use crate::wire::{Down, Host, Line, Packet};
 pub struct Questions(Mutex<BTreeMap<QuestionId, Bytes>>);
 
 impl QuestionStore for Questions {
-    fn put(&self, id: QuestionId, bytes: Bytes) {
+    fn put(&self, id: QuestionId, bytes: Bytes, _: lantern_front::Again) {
         self.0.lock().insert(id, bytes);
     }
 
