@@ -251,6 +251,9 @@ impl Partner {
 
 /// Their seeds are unsealed together, since eight may take no longer than one.
 pub(super) fn run(errands: Vec<Errand>, store: &Store) -> Vec<Finished> {
+    // glibc would grow the thread's heap by one system call for each question. It keeps what is freed, so this
+    // one does for a whole job.
+    std::hint::black_box(Vec::<u8>::with_capacity(1 << 20));
     let sealed = Vec::from_iter(errands.iter().filter_map(|it| match it {
         Errand::Open(opening) => Some((opening, opening.seal()?)),
         Errand::Recall(..) | Errand::RecallStored(..) => None,
