@@ -64,6 +64,11 @@ impl Reader {
         }
     }
 
+    #[wasm_bindgen(js_name = handOver)]
+    pub fn hand_over(&mut self, next: Self) {
+        self.half.hand_over(next.half);
+    }
+
     /// Returns any reports for the keeper.
     pub fn step(&mut self, now_ms: f64) -> Option<Vec<u8>> {
         let (reports, wake_ms) = self.half.step(now_ms as u64);
@@ -89,9 +94,6 @@ impl Network for Dialler {
     }
 }
 
-/// A relay takes no longer WebSocket message, and a question is longer.
-const MESSAGE_BYTES: usize = 16_000;
-
 impl Connection for Fetching {
     fn send(&mut self, request: Request<'_>) {
         match request {
@@ -100,7 +102,7 @@ impl Connection for Fetching {
                 self.0.open(&format!("/v1/buckets/{bucket}/subscription"))
             }
             Request::Frames(bytes) => {
-                (bytes.chunks(MESSAGE_BYTES)).for_each(|it| self.0.send(it.into()))
+                (bytes.chunks(Request::PIECE_BYTES)).for_each(|it| self.0.send(it.into()))
             }
             _ => unreachable!("a browser only gets and subscribes"),
         }

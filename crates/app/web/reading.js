@@ -30,14 +30,17 @@ export class Reading {
   /** Its time never jumps within a run. @param {Uint8Array} start */
   beginRun(start) {
     this.#originMs = wallMs() - steadyMs();
+    this.#reader?.free();
+    this.#reader = undefined;
     this.begin(start);
   }
 
   /** @param {Uint8Array} start */
   begin(start) {
-    this.#reader?.free();
     const dial = (/** @type {string | undefined} */ address) => new Line(address, (it) => this.#onNews(it));
-    this.#reader = new Reader(start, { dial }, this.#nowMs());
+    const next = new Reader(start, { dial }, this.#nowMs());
+    if (this.#reader) this.#reader.handOver(next);
+    else this.#reader = next;
     this.#step();
   }
 

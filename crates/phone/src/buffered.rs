@@ -100,6 +100,10 @@ impl<C: Connection + ?Sized> BufferedConnection<C> {
         self.connection.send(Request::Frames(frames));
     }
 
+    pub fn abandon(&mut self) {
+        self.connection.abandon();
+    }
+
     /// What has come of the item that is being read.
     pub fn begun(&self) -> &[u8] {
         if self.is_within_item { &self.body } else { &[] }

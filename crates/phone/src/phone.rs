@@ -529,8 +529,7 @@ fn read(
         if step > last_step
             && let Ok(start) = starts.try_recv()
         {
-            reader = new_reader(start);
-            sender.give(Report::WentBack);
+            reader.hand_over(new_reader(start));
         }
         if control.take_push() {
             reader.push();

@@ -79,6 +79,8 @@ pub(crate) enum Report {
     Dated {
         source_ms: u64,
     },
+    /// Her front has called for her question, or has had more of it.
+    Uploading,
     /// The next pages in order. A run may begin with some from before the cursor.
     Pages(Vec<VerifiedPage>),
     /// The newest pages, while there is still a backlog before them.
@@ -118,7 +120,22 @@ pub(crate) enum Report {
     Left(Source, Trouble),
 }
 
+impl Choices {
+    /// Whether these differ only by further organizers.
+    pub fn adds_to(&self, earlier: &Self) -> bool {
+        let mut consent = earlier.consent;
+        consent.spent = self.consent.spent;
+        self.consent.following(0) == consent.following(0)
+            && self.followed.len() > earlier.followed.len()
+            && earlier.followed.iter().all(|it| self.followed.contains(it))
+    }
+}
+
 impl Report {
+    pub fn has_pages(&self) -> bool {
+        matches!(self, Self::Pages(_) | Self::Preview(_))
+    }
+
     /// The time of the newest page that it brings.
     pub fn newest_ms(&self, from: Option<PageNumber>) -> Option<u64> {
         match self {

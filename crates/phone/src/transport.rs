@@ -65,6 +65,8 @@ pub trait Connection {
     fn is_excused(&self) -> bool {
         false
     }
+    /// It is about to be dropped, and what has not left yet need not be sent.
+    fn abandon(&mut self) {}
 }
 
 /// As docs/http.md describes them.
@@ -85,6 +87,11 @@ pub enum Piece {
     Refused(Trouble),
     Bytes(Bytes),
     End,
+}
+
+impl Request<'_> {
+    /// Frames go in TLS records or WebSocket messages of this size, so that a front sees a long one move.
+    pub const PIECE_BYTES: usize = 4096;
 }
 
 impl Head {

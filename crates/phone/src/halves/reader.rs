@@ -34,6 +34,12 @@ impl ReaderHalf {
         }
     }
 
+    /// For a start from [`crate::KeeperHalf::go_back`]. After a join her alerts then go on coming meanwhile.
+    pub fn hand_over(&mut self, next: Self) {
+        self.is_level = false;
+        self.reader.hand_over(next.reader);
+    }
+
     /// Does all that can be done. Returns any reports for the keeper, and when to step again if no
     /// connection has news before.
     pub fn step(&mut self, now_ms: u64) -> (Option<Vec<u8>>, u64) {

@@ -74,6 +74,7 @@ impl State {
                 let ahead_ms = self.clock(now).clock_ahead_ms();
                 events.extend(ahead_ms.map(|ahead_ms| Event::WrongClock { ahead_ms }));
             }
+            Report::Uploading => self.run.heard = now,
             Report::Dated { source_ms } => self.run.time.dated = Some((source_ms, now)),
             Report::Pages(pages) => {
                 (pages.into_iter()).for_each(|it| self.advance(it, now, events))

@@ -117,4 +117,8 @@ impl Connection for HttpConnection {
     fn is_excused(&self) -> bool {
         self.socket.as_ref().is_ok_and(Socket::is_dialling)
     }
+
+    fn abandon(&mut self) {
+        self.socket.iter().for_each(Socket::reset_at_close);
+    }
 }

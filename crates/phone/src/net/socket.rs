@@ -16,6 +16,7 @@ use rustls::ClientConnection;
 use super::control::Control;
 use super::endpoint::{Endpoint, Trust};
 use super::event_loop::Waker;
+use crate::transport::Request;
 
 /// For each address of a name.
 const DIAL_LIMIT: Duration = Duration::from_secs(3);
@@ -74,9 +75,18 @@ impl Socket {
         self.has_had_notice && self.waiting.is_some()
     }
 
+    /// The kernel would otherwise go on sending what it holds, for minutes.
+    pub fn reset_at_close(&self) {
+        if let Tcp::Open(stream) = &self.tcp {
+            // This fails only if the connection has ended already.
+            _ = socket2::SockRef::from(&**stream).set_linger(Some(Duration::ZERO));
+        }
+    }
+
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
         match &mut self.tls {
-            Some(tls) => tls.writer().write_all(bytes)?,
+            Some(tls) => (bytes.chunks(Request::PIECE_BYTES))
+                .try_for_each(|it| tls.writer().write_all(it))?,
             None => self.unsent.extend_from_slice(bytes),
         }
         self.flush().map(drop)

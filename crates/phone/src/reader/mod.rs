@@ -45,7 +45,7 @@ use std::task::{Context, Waker};
 
 use lantern_protocol::Directories;
 
-use crate::report::{Report, Start};
+use crate::report::{Choices, Report, Start};
 use clock::Clock;
 use progress::Progress;
 pub(crate) use reading::Resources;
@@ -54,6 +54,9 @@ use scheduler::Scheduler;
 use search::Search;
 use signals::Signals;
 
+/// The longest that a reader goes on beside the next. Her other choices wait meanwhile.
+const HANDOVER_MS: u64 = 60_000;
+
 /// One run of a reader. Dropping it ends the run and hangs up.
 pub(crate) struct Reader {
     clock: Rc<Clock>,
@@ -61,7 +64,21 @@ pub(crate) struct Reader {
     signals: Rc<Signals>,
     /// The newest version of the directory that it has.
     version: u32,
+    /// Those that it began with. `None` if it goes back for pages.
+    choices: Option<Choices>,
+    /// It has yet to tell the keeper that it has replaced another.
+    takes_over: bool,
+    has_been_level: bool,
+    handover: Option<Box<Handover>>,
     task: Pin<Box<dyn Future<Output = ()>>>,
+}
+
+/// The keeper is between readers, and only previews the old one's pages. The new one brings them again.
+struct Handover {
+    old: Reader,
+    /// The new one's reports.
+    held: Vec<Report>,
+    ends_ms: u64,
 }
 
 impl Reader {
@@ -69,6 +86,7 @@ impl Reader {
         let (clock, reports) = (Rc::<Clock>::default(), Reports::default());
         clock.now_ms.set(now_ms);
         let (signals, version) = (Rc::<Signals>::default(), start.directories.latest().version);
+        let choices = (!start.goes_back).then(|| start.choices.clone());
         let (progress, search) = (
             Progress::new(&start),
             start.unsearched.clone().map(Search::new),
@@ -81,7 +99,25 @@ impl Reader {
             reports,
             signals,
             version,
+            choices,
+            takes_over: false,
+            has_been_level: false,
+            handover: None,
             task: Box::pin(scheduler.run()),
+        }
+    }
+
+    /// Replaces this reader, and tells the keeper so. After a join it first reads on until `next` has a page, since
+    /// a new question may take long to upload.
+    pub fn hand_over(&mut self, next: Self) {
+        let mut old = std::mem::replace(self, next);
+        self.takes_over = true;
+        let (had, has) = (old.choices.take(), &self.choices);
+        let has_joined = (had.zip(has.as_ref())).is_some_and(|(had, has)| has.adds_to(&had));
+        if has_joined && old.has_been_level {
+            let ends_ms = self.clock.now_ms.get() + HANDOVER_MS;
+            let held = Vec::new();
+            self.handover = Some(Handover { old, held, ends_ms }.into());
         }
     }
 
@@ -91,11 +127,27 @@ impl Reader {
         self.clock.begin_step(now_ms);
         let polled = (self.task.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
         assert!(polled.is_pending(), "a reader never ends by itself");
-        let reports = self.reports.take();
+        let mut reports = self.reports.take();
         for report in &reports {
+            self.has_been_level |= matches!(report, Report::Level);
             if let Report::Directory(directory) = report {
                 self.version = directory.version;
             }
+        }
+        if let Some(mut handover) = self.handover.take() {
+            handover.held.append(&mut reports);
+            if !handover.held.iter().any(Report::has_pages)
+                && !self.clock.has_come(handover.ends_ms)
+            {
+                let (mut reports, wake_ms) = handover.old.step(now_ms);
+                reports.retain(Report::has_pages);
+                self.handover = Some(handover);
+                return (reports, wake_ms.min(self.clock.wake_ms.get()));
+            }
+            reports = handover.held;
+        }
+        if std::mem::take(&mut self.takes_over) {
+            reports.insert(0, Report::WentBack);
         }
         (reports, self.clock.wake_ms.get())
     }
@@ -116,5 +168,6 @@ impl Reader {
     /// The reader hangs up and draws a new order of relays.
     pub fn change_network(&mut self) {
         self.signals.has_new_network.set(true);
+        self.handover.iter_mut().for_each(|it| it.ends_ms = 0);
     }
 }

@@ -239,13 +239,11 @@ impl Trial {
             let due_ms = (self.go_back_step_ms).map_or(0, |ms| (true_ms + 1).next_multiple_of(ms));
             handed_over = handed_over.or_else(|| Some((due_ms, self.state.go_back(now)?)));
             if let Some((_, start)) = handed_over.take_if(|it| it.0 <= true_ms) {
-                reader = self.reader(start, &wires, true_ms);
-                self.state
-                    .apply(Report::WentBack, now, &mut Vec::new())
-                    .unwrap();
+                reader.hand_over(self.reader(start, &wires, true_ms));
             }
             let (mut reports, wake_ms) = reader.step(now.wall_ms);
-            reports.retain(|_| !self.held_up_ms.iter().any(|it| it.contains(&true_ms)));
+            let is_held_up = self.held_up_ms.iter().any(|it| it.contains(&true_ms));
+            reports.retain(|it| !is_held_up || matches!(it, Report::WentBack));
             assert!(wake_ms > now.wall_ms, "the reader spins");
             let mut events = Vec::new();
             for report in reports

@@ -28,6 +28,7 @@ const HELLO_BYTES: u64 = 1700;
 const REQUEST_BYTES: u64 = 150;
 const SUBSCRIPTION: &str = "/v1/buckets/0/subscription";
 const SEGMENT_BYTES: usize = 1448;
+const FEIGNS_EVERY_MS: u64 = 1500;
 
 thread_local! {
     /// Some phone of this test has sent an encrypted question.
@@ -64,6 +65,8 @@ pub struct Link {
     pub forges_notices: bool,
     /// All replicas sign that they are crowded, and these show their words.
     pub shows_crowd: HashMap<RelayId, Showing>,
+    /// These take an upload and never answer it. Those that are `true` tick as if it moved.
+    pub swallowers: HashMap<RelayId, bool>,
     pub carried_bytes: u64,
     /// From the phone.
     pub sent_bytes: u64,
@@ -125,6 +128,10 @@ struct Wire {
     notice: Option<Notice>,
     /// It gets no other notice before this.
     told_ms: u64,
+    /// The pieces of an upload that had arrived at its last tick.
+    pieces: u64,
+    /// When its relay next ticks for one that it has swallowed.
+    swallowed_ms: Option<u64>,
 }
 
 impl Network for Simulated {
@@ -149,6 +156,8 @@ impl Network for Simulated {
             date_ms: None,
             notice: None,
             told_ms: 0,
+            pieces: 0,
+            swallowed_ms: None,
         })
     }
 }
@@ -232,7 +241,14 @@ impl Connection for Wire {
                         .frames
                         .push((wires.now_ms, self.relay, request.clone()));
                     wires.link.frame_dials.push(self.dial);
-                    if let Some(uplink) = &mut wires.link.uplink {
+                    if let (frames::Request::Ask { bytes: Some(_), .. }, Some(&ticks)) =
+                        (&request, wires.link.swallowers.get(&self.relay))
+                    {
+                        self.swallowed_ms = Some(if ticks { at_ms } else { u64::MAX });
+                    }
+                    if self.swallowed_ms.is_some() {
+                        continue;
+                    } else if let Some(uplink) = &mut wires.link.uplink {
                         uplink.write(
                             self.dial,
                             (length as u64, Cargo::Frame(request)),
@@ -353,7 +369,18 @@ impl Connection for Wire {
         }
         if self.is_upgraded {
             wires.fronts.catch_up(&mut wires.replicas, wires.now_ms);
+            let pieces = (wires.link.uplink.as_ref()).map_or(0, |it| it.pieces(self.dial));
+            let has_moved = std::mem::replace(&mut self.pieces, pieces) < pieces
+                && wires.replicas.fault(self.relay, wires.now_ms).is_none();
+            let feigns = self.swallowed_ms.is_some_and(|ms| wires.has_come(ms));
+            if feigns {
+                self.swallowed_ms = Some(wires.now_ms + FEIGNS_EVERY_MS);
+                wires.has_come(wires.now_ms + FEIGNS_EVERY_MS);
+            }
             let call = wires.fronts.call(self.dial, self.relay);
+            let words = Vec::new();
+            (call.replies)
+                .extend((has_moved || feigns).then_some(frames::Reply::Tick { next: 0, words }));
             let records = (call.replies.drain(..)).flat_map(|it| {
                 [
                     Part::Overhead(TLS_RECORD_BYTES),
@@ -420,6 +447,11 @@ impl Connection for Wire {
             Some(showing) => Some(true_notice(&wires.replicas, *showing, wires.now_ms)),
             None => self.notice.take(),
         }
+    }
+
+    fn abandon(&mut self) {
+        let link = &mut self.wires.0.borrow_mut().link;
+        link.uplink.iter_mut().for_each(|it| it.reset(self.dial));
     }
 
     fn is_excused(&self) -> bool {

@@ -1,7 +1,7 @@
 //! An uplink that phones share, with a rate, a queue and loss, and a rough TCP over it.
 //!
 //! A connection sends its window in rounds. It halves that after a loss, and backs off when a whole round is
-//! lost. As in a kernel, what was written goes on being sent after the phone has hung up.
+//! lost. As in a kernel, what was written goes on being sent after the phone has hung up, unless she resets it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::replicas::ROUND_TRIP_MS;
+use crate::transport;
 
 const SEGMENT_BYTES: u64 = 1448;
 const HEADER_BYTES: u64 = 66;
@@ -49,6 +50,8 @@ struct Flow {
     phone: usize,
     written: u64,
     delivered: u64,
+    /// Up to the end of the last cargo that has arrived.
+    framed: u64,
     /// Each with the count of bytes at its end.
     cargo: VecDeque<(u64, Cargo)>,
     window: u64,
@@ -101,6 +104,18 @@ impl Uplink {
         (self.flows.entry(dial)).and_modify(|it| it.is_closed = true);
     }
 
+    /// Nothing more is sent.
+    pub fn reset(&mut self, dial: usize) {
+        (self.flows.entry(dial))
+            .and_modify(|it| (it.delivered, it.cargo) = (it.written, VecDeque::new()));
+    }
+
+    /// Of its first frame that has not arrived whole.
+    pub fn pieces(&self, dial: usize) -> u64 {
+        let flow = &self.flows[&dial];
+        (flow.delivered.saturating_sub(flow.framed)) / transport::Request::PIECE_BYTES as u64
+    }
+
     pub fn reached_ms(&self, dial: usize) -> Option<u64> {
         self.flows[&dial].reached_ms
     }
@@ -126,7 +141,8 @@ impl Uplink {
             let (at_ms, dial) = self.rounds.pop_first().unwrap();
             let mut flow = self.flows.remove(&dial).unwrap();
             let arrival_ms = self.send_round(&mut flow, at_ms);
-            while let Some((_, cargo)) = flow.cargo.pop_front_if(|it| it.0 <= flow.delivered) {
+            while let Some((end, cargo)) = flow.cargo.pop_front_if(|it| it.0 <= flow.delivered) {
+                flow.framed = end;
                 match cargo {
                     Cargo::Dial => flow.reached_ms = Some(arrival_ms),
                     Cargo::Request => flow.asked_ms = Some(arrival_ms),

@@ -17,6 +17,7 @@ use super::parts::{Part, Slots};
 use super::purpose::{Purpose, most_organizers};
 use super::question::Question;
 use super::relays::{Accepted, Relays};
+use super::upload::{self, Upload};
 use crate::chain::Answer;
 use crate::reader::auditor;
 use crate::reader::audits::Pair;
@@ -40,8 +41,8 @@ pub(super) struct Asking {
     directory: SignedDirectory,
     pub began_ms: u64,
     pub has_passed: bool,
-    /// What sending its question may take. For a hash it is 0, unless that may wait behind an earlier upload.
-    pub upload_ms: u64,
+    /// From when its front owes answers. That is later if it was sent her question.
+    pub owes_ms: u64,
     /// Its partner is not her first choice, on the front's word alone.
     pub has_stand_in: bool,
     renews_ms: u64,
@@ -95,7 +96,7 @@ impl Asking {
             directory: relays.directory(reading).clone(),
             began_ms: reading.now_ms(),
             has_passed: false,
-            upload_ms: 0,
+            owes_ms: reading.now_ms(),
             has_stand_in: false,
             renews_ms: reading.now_ms() + LIFE_MS - reading.rng.random_range(EARLY_MS),
         }
@@ -135,9 +136,6 @@ impl Asking {
         };
         let mut asking = Self::new(reading, relays, Kind::Encrypted(vouching));
         asking.holders.push((relay, 1, key.id()));
-        if bytes.is_some() || purpose.deadlines.has_slow_uploads() {
-            asking.upload_ms = purpose.deadlines.upload_ms(asked.bytes.len());
-        }
         asking.has_stand_in = purpose.stays_at.take() == Some(front);
         // Her partner will have the question, so it is her next front.
         (reading.order).put_after(Source::Relay(relay), id.source());
@@ -148,9 +146,16 @@ impl Asking {
             (before.into_iter().flatten().filter(|it| *it != relay))
                 .for_each(|it| reading.order.put_last(Source::Relay(it)));
         }
+        if bytes.is_some() {
+            relays.lines.leave_upload(reading);
+        }
         let line = (relays.lines.open.get_mut(&id)).expect("it has just been prepared");
         let sharing = line.new_sharing();
-        line.uploads_ms = line.uploads_ms.max(asking.began_ms) + asking.upload_ms;
+        // Nothing would answer one for a layout that has not begun.
+        if let Some(bytes) = bytes.as_ref().filter(|_| purpose.wants.are_any()) {
+            line.upload = Some(Upload::new(sharing, bytes.len(), asking.began_ms));
+            asking.owes_ms += upload::allowed_ms(bytes.len());
+        }
         line.send(&Request::Ask {
             sharing,
             terms,

@@ -7,8 +7,9 @@ use lantern_subscription::frames::{self, Reply, Run, SILENT_WITHIN_MS, Vouched};
 use super::asking::Asking;
 use super::deadline::Backlog;
 use super::doubts::Plan;
-use super::leg::{AGAIN_MS, Following, Leg, Wants};
+use super::leg::{AGAIN_MS, Following, Leg, URGENT_PAGES, Wants};
 use super::parts::{Part, Slots};
+use super::patience::{HELD_MS, PATIENT_MS};
 use super::purpose::{Purpose, count};
 use super::relays::{Claim, Claimant, Relays};
 use super::sums::Sums;
@@ -23,29 +24,34 @@ use crate::report::Report;
 const SILENCE_MS: u64 = SILENT_WITHIN_MS + 300;
 /// What a new sharing gets for a page that is late already, beyond the time that keys take. Its front can name a silent partner in that time.
 const FIRST_ANSWER_MS: u64 = SILENT_WITHIN_MS / 2 + 400;
-/// A sharing that has lasted so long has served.
-const SERVED_MS: u64 = 30_000;
-/// The longest that word of a crowd excuses a sharing. Two liars could bring that word and withhold her pages.
-const EXCUSED_MS: u64 = 60_000;
+
+/// How far the phone relies on a sharing. It takes the answers of any that is not over, until another has given one.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    /// She looks for no other.
+    Counted,
+    /// Its question is overdue, and still on its way. Nobody is blamed, and it counts again once that has arrived.
+    Straining,
+    /// It counts again if it is on time before another is made.
+    Late,
+    /// It will not count again.
+    Retired,
+    /// Nothing more is asked or checked under it.
+    Over,
+}
 
 pub(super) struct Attempt {
     pub plan: Plan,
     pub asking: Asking,
     /// One to the front, or one to each replica.
     pub legs: Vec<Leg>,
-    /// The phone no longer counts on it, but takes its answers until another has given one.
-    pub is_spent: bool,
-    /// It is spent only for being late, and counts again if it is on time before another is made.
-    pub is_late: bool,
-    /// Nothing more is asked or checked under it.
-    pub is_over: bool,
+    pub standing: Standing,
     sums: Sums,
     /// The page after the last that it pushed, while it goes on from there.
     pushes: Option<u64>,
     /// Its front says that the next new page exists, or has not begun to follow.
     pub owes_page: bool,
     backlog: Backlog,
-    has_heard: bool,
     /// Since when she has had word of a crowd without a break.
     crowded_ms: Option<u64>,
 }
@@ -56,37 +62,51 @@ impl Attempt {
             plan,
             asking,
             legs,
-            is_spent: false,
-            is_late: false,
-            is_over: false,
+            standing: Standing::Counted,
             sums: Sums::default(),
             pushes: None,
             owes_page: false,
             backlog: Backlog::default(),
-            has_heard: false,
             crowded_ms: None,
         }
     }
 
-    pub fn end(self, relays: &mut Relays) {
-        for leg in self.legs {
-            (relays.lines.open.get_mut(&leg.line).into_iter())
-                .for_each(|line| line.end_sharing(leg.sharing));
+    pub fn is_counted(&self) -> bool {
+        self.standing == Standing::Counted
+    }
+
+    /// Unless she has ceased to count on it already.
+    pub fn demote(&mut self, to: Standing) {
+        if self.is_counted() {
+            self.standing = to;
         }
+    }
+
+    pub fn end(self, relays: &mut Relays) {
+        (self.legs.iter()).for_each(|it| relays.lines.end_sharing(it.line, it.sharing));
+    }
+
+    /// Whether its question is still on its way.
+    pub fn is_uploading(&self, relays: &Relays) -> bool {
+        let leg = &self.legs[0];
+        (relays.lines.upload()).is_some_and(|(id, it)| (id, it.sharing) == (leg.line, leg.sharing))
     }
 
     /// Asks for what is wanted, and gives up on what has taken too long.
     pub fn go_on(&mut self, reading: &mut Reading, relays: &mut Relays, purpose: &mut Purpose) {
         let most = purpose.sort_fetches(reading, &mut self.backlog);
-        let (wants, now_ms) = (&purpose.wants, reading.now_ms());
         let (mut owes_new, mut silent) = (false, Vec::new());
-        let room = relays
-            .lines
-            .pipe
-            .room(count(reading, purpose.way) * self.legs.len());
+        let room = relays.lines.pipe.room(
+            count(reading, purpose.way) * self.legs.len(),
+            purpose.is_encrypted(),
+        );
+        if purpose.is_encrypted() && purpose.wants.follows && room < URGENT_PAGES {
+            purpose.wants.split_newest(room);
+        }
+        let (wants, now_ms) = (&purpose.wants, reading.now_ms());
         for leg in &mut self.legs {
             let Some(line) = relays.lines.open.get_mut(&leg.line) else {
-                self.is_over = true;
+                self.standing = Standing::Over;
                 return;
             };
             leg.ask(reading, line, wants, room.min(most));
@@ -94,7 +114,7 @@ impl Attempt {
                 wants.follows && (leg.following != Following::Yes || line.next > wants.next);
             let silent_ms =
                 line.connection.heard_ms + purpose.layout.settings.page_gap_ms() + SILENCE_MS;
-            if !self.is_spent
+            if self.standing == Standing::Counted
                 && leg.following == Following::Yes
                 && reading.clock.has_come(silent_ms)
             {
@@ -102,36 +122,44 @@ impl Attempt {
             }
         }
         self.pushes.take_if(|_| !wants.follows);
-        self.is_late |= !silent.is_empty();
-        self.is_spent |= self.is_late || self.asking.is_due_for_renewal(reading);
         for source in silent {
+            self.standing = Standing::Late;
             reading.blame(source, timed_out());
             reading.order.note_silence(source);
+        }
+        if self.asking.is_due_for_renewal(reading) {
+            self.demote(Standing::Retired);
         }
         self.owes_page = owes_new;
         let page_ms = owes_new.then(|| purpose.deadlines.of_page(wants, now_ms));
         let backlog_ms = purpose
             .deadlines
             .of_backlog(&mut self.backlog, wants, now_ms);
-        let first_ms = FIRST_ANSWER_MS + relays.lines.path_ms() + self.asking.upload_ms;
-        let is_missed = |at_ms: u64| {
-            reading
-                .clock
-                .has_come(at_ms.max(self.asking.began_ms + first_ms))
-        };
+        let first_ms = self.asking.owes_ms + FIRST_ANSWER_MS + relays.lines.path_ms();
+        let is_missed = |at_ms: u64| reading.clock.has_come(at_ms.max(first_ms));
         // In a crowd she could only ask the same front again.
         let is_crowded = relays.lines.crowd.holds(reading);
         self.crowded_ms = is_crowded.then(|| self.crowded_ms.unwrap_or(now_ms));
-        if is_crowded {
+        if is_crowded || relays.lines.is_full(reading) {
             purpose.deadlines.note_crowd();
         }
-        let is_excused = |since_ms: u64| !reading.clock.has_come(since_ms + EXCUSED_MS);
-        if self.is_spent || self.crowded_ms.is_some_and(is_excused) {
+        let is_excused = |since_ms: u64| !reading.clock.has_come(since_ms + HELD_MS);
+        if !self.is_counted() || self.crowded_ms.is_some_and(is_excused) {
             return;
         }
-        if page_ms.is_some_and(is_missed) || (self.lags(reading, relays, wants) && is_missed(0)) {
-            self.is_late = true;
-            self.give_up(reading);
+        if self.is_uploading(relays) {
+            if is_missed(if wants.follows {
+                0
+            } else {
+                backlog_ms.unwrap_or(0)
+            }) {
+                self.standing = Standing::Straining;
+                relays.lines.note_overdue_upload();
+            }
+        } else if page_ms.is_some_and(is_missed)
+            || (self.lags(reading, relays, wants) && is_missed(0))
+        {
+            self.give_up(reading, Standing::Late);
         } else if backlog_ms.is_some_and(is_missed) {
             if self.asking.has_passed || !wants.follows {
                 purpose.deadlines.note_slow_front();
@@ -140,10 +168,7 @@ impl Attempt {
             if let Some([front, partner]) = purpose.last_pair {
                 relays.doubts.was_busy(front, partner, now_ms);
             }
-            self.give_up(reading);
-        }
-        if self.is_spent && !self.has_heard && self.asking.upload_ms > 0 {
-            purpose.deadlines.note_slow_upload();
+            self.give_up(reading, Standing::Retired);
         }
     }
 
@@ -162,8 +187,8 @@ impl Attempt {
         self.pushes == Some(wants.next)
     }
 
-    fn give_up(&mut self, reading: &mut Reading) {
-        self.is_spent = true;
+    fn give_up(&mut self, reading: &mut Reading, standing: Standing) {
+        self.standing = standing;
         let lacking = (self.legs.iter().enumerate()).filter(|(leg, _)| self.sums.lacks(*leg));
         lacking.for_each(|(_, leg)| reading.blame(leg.line.source(), Trouble::Stale));
     }
@@ -175,8 +200,14 @@ impl Attempt {
         leg: usize,
         reply: Reply,
     ) -> Result<bool, Trouble> {
+        if self.is_uploading(relays) {
+            relays.lines.end_upload(reading.now_ms());
+            (self.asking.owes_ms, self.backlog) = (reading.now_ms(), Backlog::default());
+            if self.standing == Standing::Straining {
+                self.standing = Standing::Counted;
+            }
+        }
         let own = &mut self.legs[leg];
-        self.has_heard = true;
         match reply {
             Reply::Vouched(it) if purpose.is_encrypted() => {
                 return self.take_vouched((reading, relays, purpose), &it);
@@ -229,7 +260,7 @@ impl Attempt {
             };
             let Some((sum, part)) = checked else {
                 // Each verdict tests a guess at the check's secret, so there is no second.
-                self.is_over = true;
+                self.standing = Standing::Over;
                 relays.doubts.failed_check(&self.plan, reading.now_ms());
                 reading.report(Report::Left(source, Trouble::WrongColumn));
                 return Ok(false);
@@ -253,7 +284,7 @@ impl Attempt {
         let pages = is_hers.then(|| reading.setup.pool.span(directory, span));
         let pages = pages.flatten().ok_or(Trouble::WrongPage)?;
         let Some(accepted) = self.asking.accept(reading, purpose.index, pages, vouched) else {
-            self.is_over = true;
+            self.standing = Standing::Over;
             reading.blame(source, Trouble::WrongColumn);
             return Ok(false);
         };
@@ -283,12 +314,12 @@ impl Attempt {
         let wants = &mut purpose.wants;
         if is_new {
             // A front that skips new pages has made backlog of them, for which it gets longer.
-            if !self.is_spent
+            if self.is_counted()
                 && self
                     .pushes
                     .is_some_and(|next| number > next.max(wants.next))
             {
-                self.give_up(reading);
+                self.give_up(reading, Standing::Retired);
             }
             self.pushes = self.pushes.max(Some(number + 1));
             wants.next = wants.next.max(number + 1);
@@ -310,7 +341,7 @@ impl Attempt {
         trouble: frames::Trouble,
     ) {
         use frames::Trouble::{Expired, Full, OtherLayout, Pruned, Silent, Unasked, Unopened};
-        let is_encrypted = purpose.is_encrypted();
+        let (is_encrypted, is_counted) = (purpose.is_encrypted(), self.is_counted());
         let (leg, wants, now_ms) = (&mut self.legs[leg], &mut purpose.wants, reading.now_ms());
         let (source, is_own) = (leg.line.source(), claimant.relay == claimant.front);
         let asked =
@@ -320,7 +351,7 @@ impl Attempt {
         if fetch.is_none() {
             (leg.following, leg.follow_ms) = (Following::No, now_ms + AGAIN_MS);
         }
-        if matches!(trouble, Expired | Unopened) && !self.is_spent {
+        if matches!(trouble, Expired | Unopened) && is_counted {
             relays.lines.outdate_keys();
         }
         match trouble {
@@ -355,11 +386,14 @@ impl Attempt {
                     && let Some(line) = relays.lines.open.get(&leg.line)
                     && line.directory < purpose.layout.version =>
             {
-                self.is_over = true;
+                self.standing = Standing::Over;
                 (relays.claims).push(Claim::Newest(line.next, hint(line.directory)));
             }
             Unasked if is_own && self.asking.was_by_hash() => {
-                self.is_over = true;
+                self.standing = Standing::Over;
+                relays
+                    .lines
+                    .note_call(leg.line, now_ms - self.asking.began_ms);
                 if let Some(question) = &mut purpose.question {
                     question.note_call(claimant.front);
                     // It could otherwise use up her data.
@@ -385,20 +419,17 @@ impl Attempt {
             }
             _ if !is_own => self.replace(reading, relays, purpose, claimant),
             // Its partners have a page that it lacks, as when its disk is full.
-            Silent if fetch.is_none() && !self.is_spent => {
-                self.is_late = true;
-                self.give_up(reading);
-            }
+            Silent if fetch.is_none() && is_counted => self.give_up(reading, Standing::Late),
             _ if !trouble.ends_sharing(fetch.is_none()) => {}
             _ => {
-                self.is_over = true;
+                self.standing = Standing::Over;
                 relays.doubts_clock |= trouble == Expired;
                 match trouble {
                     Full { wait_ms } => {
                         reading.blame(source, Trouble::Busy(Duration::from_millis(wait_ms.into())))
                     }
                     // A sharing that has served is ended for good reasons too, as when the replicas change.
-                    _ if was_pushing && now_ms > self.asking.began_ms + SERVED_MS => {}
+                    _ if was_pushing && now_ms > self.asking.began_ms + PATIENT_MS => {}
                     _ => reading.blame(source, Trouble::Refused(trouble)),
                 }
             }
@@ -419,14 +450,14 @@ impl Attempt {
         if !self.plan.team.contains(&old) {
             return;
         }
-        let leg = &mut self.legs[0];
+        let (is_counted, leg) = (self.is_counted(), &mut self.legs[0]);
         let offered = (relays.lines.open.get(&leg.line)).and_then(|it| it.key_of(old));
         let has_new_key = offered.is_some_and(|it| Some(it.id()) != self.asking.key_of(old));
         match has_new_key {
             true => relays.doubts.was_busy(front, old, now_ms),
             false => relays.doubts.not_heard(front, old, now_ms),
         }
-        if purpose.is_encrypted() && !self.is_spent {
+        if purpose.is_encrypted() && is_counted {
             let is_allowed = (purpose.question.iter()).all(|it| it.home.allows_stand_in());
             purpose.stays_at = (is_allowed && !self.asking.has_stand_in).then_some(front);
         }
@@ -443,7 +474,7 @@ impl Attempt {
                 self.plan.team.insert(new);
                 leg.follow_ms = 0;
             }
-            None => (self.is_late, self.is_spent) = (self.is_late || !self.is_spent, true),
+            None => self.demote(Standing::Late),
         }
     }
 }

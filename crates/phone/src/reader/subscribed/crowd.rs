@@ -9,11 +9,10 @@ use std::collections::BTreeSet;
 use lantern_protocol::RelayId;
 use lantern_subscription::crowding::{Crowded, MOST_CROWDED_MS, Notice};
 
+use super::patience::ENTRY_MS;
 use crate::reader::reading::Reading;
 use crate::transport::Source;
 
-/// A dial's head start at a replica that was out of reach, and for a phone that has no line. Either may be part of a crowd.
-pub(super) const RETURN_MS: u64 = 3200;
 /// A word from further in the future could be an old one, to a phone whose clock is slow.
 const AHEAD_MS: u64 = 5000;
 /// Once she is in, nobody tells her how long it goes on.
@@ -64,7 +63,7 @@ impl Crowd {
         }
         let until_ms = reading.now_ms() + left_ms(last);
         let wait_ms = (words.iter()).fold(u32::MAX, |ms, it| ms.min(it.least_wait_ms));
-        let due_ms = *self.since_ms.get_or_insert(dialled_ms) + RETURN_MS.max(wait_ms.into());
+        let due_ms = *self.since_ms.get_or_insert(dialled_ms) + ENTRY_MS.max(wait_ms.into());
         self.borne_out_ms = self.borne_out_ms.max(due_ms.min(until_ms));
         self.until_ms = self.until_ms.max(until_ms);
         self.remembered_ms = reading.now_ms() + REMEMBERED_MS;

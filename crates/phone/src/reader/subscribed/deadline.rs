@@ -5,6 +5,7 @@ use lantern_subscription::frames::SILENT_WITHIN_MS;
 
 use super::doubts::MAY_BE_FAULTY;
 use super::leg::Wants;
+use super::patience::PATIENT_MS;
 use crate::consent::Way;
 
 /// For a page in the replicas' memory. An honest front names a silent partner, and tries its stand-in, within this.
@@ -13,22 +14,13 @@ const PAGE_MS: u64 = SILENT_WITHIN_MS + 700;
 const SCAN_MS: u64 = 8300;
 /// What each page of a backlog adds to its time, once that is known to be no front's fault.
 const SLOW_PAGE_MS: u64 = 1000;
-/// The most that a backlog then gets beyond its last page.
-const SLOW_MS: u64 = 30_000;
-/// The same for encrypted answers. An honest front ends a fetch within 60 s.
+/// The most that a slow backlog of encrypted answers gets beyond its last page. An honest front ends a fetch within 60 s.
 const SLOW_ENCRYPTED_MS: u64 = 65_000;
 /// What each of those adds to a backlog's time from the start, since even an idle pair takes 20 s for a night.
 const ENCRYPTED_PAGE_MS: u64 = 3;
-/// The most that a pair's own word can put the next page of a backlog off.
-const MOST_PUT_OFF_MS: u64 = timetable::TURN_MS;
-/// The uplink that a question is first taken to have: 1 Mbit/s.
-const UPLOAD_BYTES_A_MS: u64 = 125;
-/// Each upload in a row that gets no reply divides that by four, so many times.
-const MAX_SLOW_UPLOADS: u32 = 3;
 
 pub(super) struct Deadlines {
     is_encrypted: bool,
-    slow_uploads: u32,
     /// The next new page, and since when it has been owed.
     page: Option<(u64, u64)>,
     /// Fronts in a row that brought new pages, and not the backlog in its time. After more than can be
@@ -51,27 +43,9 @@ impl Deadlines {
     pub fn new(way: Way) -> Self {
         Self {
             is_encrypted: way == Way::Encrypted,
-            slow_uploads: 0,
             page: None,
             slow_fronts: 0,
         }
-    }
-
-    /// What a new sharing gets for sending so much of a question.
-    pub fn upload_ms(&self, bytes: usize) -> u64 {
-        (bytes as u64 / UPLOAD_BYTES_A_MS) << (2 * self.slow_uploads)
-    }
-
-    pub fn has_slow_uploads(&self) -> bool {
-        self.slow_uploads > 0
-    }
-
-    pub fn note_slow_upload(&mut self) {
-        self.slow_uploads = MAX_SLOW_UPLOADS.min(self.slow_uploads + 1);
-    }
-
-    pub fn end_uploads(&mut self) {
-        self.slow_uploads = 0;
     }
 
     /// For the next new page, whichever sharing is to bring it.
@@ -93,7 +67,7 @@ impl Deadlines {
         let (since_ms, recent_ms) = (backlog.since_ms?, backlog.recent_ms.map(|it| it + PAGE_MS));
         Some(match self.is_network_slow() {
             true if self.is_encrypted => since_ms + SLOW_ENCRYPTED_MS + backlog.put_off_ms,
-            true => since_ms + SLOW_MS,
+            true => since_ms + PATIENT_MS,
             false => recent_ms.unwrap_or(u64::MAX).min(since_ms + SCAN_MS),
         })
     }
@@ -143,6 +117,6 @@ impl Backlog {
     pub fn put_off(&mut self, until_ms: u64) {
         self.joined_ms = Some(until_ms);
         let put_off_ms = until_ms.saturating_sub(self.since_ms.unwrap_or(until_ms));
-        self.put_off_ms = put_off_ms.clamp(self.put_off_ms, MOST_PUT_OFF_MS);
+        self.put_off_ms = put_off_ms.clamp(self.put_off_ms, timetable::TURN_MS);
     }
 }

@@ -4,6 +4,7 @@
 //! front's word that a partner is silent says that one of the two is at fault, or the link between them.
 //! So the phone ranks every choice of front and partners by how well it avoids all of that.
 
+use super::patience::RECENT_MS;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +16,6 @@ pub(in crate::reader) const MAY_BE_FAULTY: usize = 2;
 const WRONG_MS: u64 = 3_600_000;
 /// How long a partner that some front did not hear comes after the others.
 const DOUBTED_MS: u64 = 180_000;
-/// How long that outweighs older doubts. In a run of faults, nearly every replica has one of those.
-const FRESH_MS: u64 = 10_000;
 /// How long that front is not given it at all, unless it has been away since.
 const BARRED_MS: u64 = 20_000;
 
@@ -174,7 +173,7 @@ impl Doubts {
 
     /// On the word of a front that names no more than can be faulty.
     fn was_just_silent(&self, partner: RelayId, now_ms: u64) -> bool {
-        let fresh = (self.unheard.iter()).filter(|(_, (at_ms, _))| now_ms < at_ms + FRESH_MS);
+        let fresh = (self.unheard.iter()).filter(|(_, (at_ms, _))| now_ms < at_ms + RECENT_MS);
         let fresh = fresh.map(|(quarrel, _)| *quarrel);
         let named_by = |front| fresh.clone().filter(|it| it.0 == front).count();
         (fresh.clone()).any(|(front, named)| named == partner && named_by(front) <= MAY_BE_FAULTY)
@@ -307,7 +306,7 @@ impl Doubts {
             let (wrong_ms, left_out) = (wrong.get(&team).copied(), (suspects & !team).count_ones());
             Rated {
                 team,
-                just_wrong_ms: wrong_ms.filter(|at_ms| now_ms < at_ms + FRESH_MS),
+                just_wrong_ms: wrong_ms.filter(|at_ms| now_ms < at_ms + RECENT_MS),
                 risk: (members(&doubts, team).sum(), (wrong_ms, Reverse(left_out))),
                 luck: members(replicas, team).map(|it| u64::from(it.draw)).sum(),
             }

@@ -7,11 +7,10 @@ use lantern_subscription::encrypted::Cost;
 
 use super::leg::URGENT_PAGES;
 use super::line::Lines;
+use super::patience::PATIENT_MS;
 use crate::reader::reading::Reading;
+use lantern_protocol::DAY_MS;
 
-const DAY_MS: u64 = 86_400_000;
-/// How often she asks whether a front hears a majority again.
-const ASK_EVERY_MS: u64 = 15_000;
 /// She pays for so many new pages at a time, which is also the most that one wake-up brings.
 const STEP_PAGES: u64 = URGENT_PAGES;
 
@@ -31,7 +30,7 @@ impl Fallback {
         let mut fallback = Self {
             page_bytes: (cost.bytes_a_day * in_force.settings.page_gap_ms()).div_ceil(DAY_MS),
             credit_bytes: 0,
-            asks_ms: reading.now_ms() + ASK_EVERY_MS,
+            asks_ms: reading.now_ms() + PATIENT_MS / 2,
         };
         (!cost.reads_whole && fallback.cover(reading, 0)).then_some(fallback)
     }
@@ -66,7 +65,7 @@ impl Fallback {
     /// Whether some front offers so many keys again.
     pub fn is_needless(&mut self, reading: &Reading, lines: &mut Lines, shares: usize) -> bool {
         if reading.clock.has_come(self.asks_ms) {
-            self.asks_ms = reading.now_ms() + ASK_EVERY_MS;
+            self.asks_ms = reading.now_ms() + PATIENT_MS / 2;
             (lines.open.values_mut()).for_each(|it| it.ask_for_keys(reading.now_ms()));
         }
         lines.open.values().any(|it| it.keys.len() >= shares)

@@ -7,7 +7,7 @@
 use lantern_protocol::RelayId;
 use lantern_subscription::{KeyId, SignedKey};
 
-use super::doubts::{Candidate, Doubts, Plan};
+use super::doubts::{Candidate, Doubts, Plan, Team};
 use super::line::{Line, LineId, Lines};
 use crate::reader::audits::Pair;
 use crate::reader::backoff::Backoff;
@@ -25,6 +25,8 @@ const MAX_RETURNS: u8 = 4;
 pub(super) struct Home {
     /// `None` until the question has been answered.
     pair: Option<Pair>,
+    /// The first that has served her, unless she has since chosen to move.
+    first: Option<Pair>,
     /// Theirs, when they last served her. A replica that restarts has another.
     keys: [Option<KeyId>; 2],
     /// While another pair serves her.
@@ -36,6 +38,8 @@ pub(super) struct Home {
     tried: Vec<RelayId>,
     /// The one that she last dialled in an outage, and the count of her dials then.
     dialled: Option<(RelayId, u64)>,
+    /// Whether another replica is to follow it at once, if it refuses.
+    is_others_turn: bool,
 }
 
 struct Away {
@@ -53,6 +57,7 @@ enum Step {
 impl Home {
     /// `line` has brought an answer of this pair.
     pub fn note_served(&mut self, reading: &mut Reading, pair: Pair, line: &Line) {
+        self.first.get_or_insert(pair);
         let was_seeking = !std::mem::take(&mut self.tried).is_empty();
         let home = self.pair.filter(|home| {
             let has_hope = (self.away.as_ref()).is_none_or(|it| it.looks.tries() <= MAX_LOOKS);
@@ -71,6 +76,10 @@ impl Home {
         self.keys = pair.map(|it| line.key_of(it).map(SignedKey::id));
     }
 
+    pub fn pair(&self) -> Option<Pair> {
+        self.pair
+    }
+
     pub fn note_stand_in(&mut self, front: RelayId) {
         self.has_had_stand_in |= self.pair.is_some_and(|it| it[0] == front);
     }
@@ -82,7 +91,12 @@ impl Home {
 
     /// The next pair to serve her becomes her home.
     pub fn give_up(&mut self) {
-        (self.pair, self.away) = (None, None);
+        (self.pair, self.first, self.away) = (None, None, None);
+    }
+
+    /// Only then is another upload worth a more even load.
+    pub fn has_left_for(&self, team: &Team) -> bool {
+        self.first.is_some_and(|it| *team != Team::from(it))
     }
 
     /// While another pair serves her on `present`: a line on which her own can be asked again, now that it is back.
@@ -173,7 +187,7 @@ impl Home {
     }
 
     /// Dials a holder that a replica hears which is itself back. While none is, a holder is dialled before each
-    /// other replica, so that the first to answer is usually one that has her question.
+    /// other replica, and twice if it refuses, so that the first to answer is usually one that has her question.
     fn dial(
         &mut self,
         reading: &mut Reading,
@@ -191,16 +205,21 @@ impl Home {
         } else if !lines.is_unreached(usual) || lines.has_line(usual) || holders.contains(&usual) {
             return None;
         } else if let Some((holder, _)) = self.dialled.filter(|it| it.1 == lines.dials()) {
-            // A refusal costs nothing, so the other need not wait.
-            if !lines.has_line(holder) {
-                lines.end_wait();
+            match (lines.has_line(holder), self.is_others_turn) {
+                (true, _) => return None,
+                // A refusal takes no time, so the other need not wait.
+                (false, true) => {
+                    lines.end_wait();
+                    return None;
+                }
+                (false, false) => untried.find(is_untried)?,
             }
-            return None;
         } else {
             untried.find(is_untried)?
         };
         lines.prepare(reading, holder);
         lines.has_line(holder).then(|| {
+            self.is_others_turn ^= true;
             self.dialled = Some((holder, lines.dials()));
             holder
         })

@@ -70,6 +70,23 @@ pub(super) struct Sum {
 }
 
 impl Wants {
+    pub fn are_any(&self) -> bool {
+        self.follows || !self.fetches.is_empty()
+    }
+
+    /// A fetch brings its oldest page first. So on a thin link the pages that came while she uploaded get fetches of
+    /// their own, which go before the others.
+    pub fn split_newest(&mut self, room: u64) {
+        let (most, next) = (room.min(MAX_NEWEST.into()), self.next);
+        let is_newest =
+            |it: &Range<u64>| it.end + URGENT_PAGES / 4 > next && it.end - it.start > room;
+        while let Some(place) = self.fetches.iter().position(is_newest) {
+            let end = self.fetches[place].end;
+            self.fetches[place].end -= most;
+            self.fetches.insert(place, end - most..end);
+        }
+    }
+
     pub fn is_scan(&self, pages: &Range<u64>) -> bool {
         !self.follows || pages.end + URGENT_PAGES <= self.next
     }

@@ -13,40 +13,31 @@ use lantern_subscription::SignedKey;
 use lantern_subscription::frames::{MAX_SHARINGS, Reply, Request, SharingNumber};
 use lantern_subscription::wire::Frame;
 
-use super::crowd::{Crowd, RETURN_MS};
+use super::crowd::Crowd;
 use super::doubts::{MAY_BE_FAULTY, Teams};
+use super::patience::{ENTRY_MS, HEAD_START_MS, HELD_MS, PATIENT_MS, PROMPT_MS, RECENT_MS};
 use super::pipe::Pipe;
+use super::upload::Upload;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
+use crate::reader::audits::Pair;
 use crate::reader::backoff::Backoff;
 use crate::reader::batch::Batch;
 use crate::reader::connections::{says_full, timed_out};
 use crate::reader::reading::Reading;
+use crate::report::Report;
 use crate::transport::{self, Source};
 
-/// What a dial has to itself before another replica is tried too.
-const HEAD_START_MS: u64 = 700;
-/// The same after each sign of life, and for a look-up or a proxy.
-const HANDSHAKE_MS: u64 = 1500;
 /// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
 const UNREACHED_MS: u64 = 5500;
-/// For one that the replica's machine has taken.
-pub(in crate::reader) const QUEUED_MS: u64 = 30_000;
-/// In a crowd she joins another queue after this long, in case a liar has her first.
-const CROWDED_MS: u64 = 60_000;
-/// For a line that has brought keys before.
-const SILENT_MS: u64 = 10_000;
+/// Of a handshake, up to its keys.
+const ROUND_TRIPS: u64 = 4;
+/// So many uploads of a run keep it from counting as cut off. Fronts could otherwise call for them for ever.
+const REPORTED_UPLOADS: usize = 2 * (MAY_BE_FAULTY + 1);
 /// Older keys are asked for again, which also shows that the replica has room.
 const KEYS_LAST_MS: u64 = 4000;
 /// While a page is late, so long after each answer.
 const ASK_EVERY_MS: u64 = 2000;
-/// A replica that has not answered in this time is no witness, and another is asked too.
-const ANSWER_MS: u64 = 1200;
-/// When a stall ends, the phone's own front gets this long to bring the page. Otherwise every phone
-/// whose question fell in that moment would move.
-const OWN_FRONT_MS: u64 = 500;
-/// How long one without a sharing is kept.
-const SPARE_MS: u64 = 8000;
 /// Room for those that are planned together.
 const SPARE_SHARINGS: usize = 3;
 /// For all dials to replicas that were out of reach or full, since a page last came on time. Three must fit in 10 s.
@@ -65,7 +56,7 @@ pub(super) struct Line {
     is_outdated: bool,
     /// The replica was out of reach until its first keys came, and no later ones have.
     is_return: bool,
-    /// Its first keys get [`RETURN_MS`].
+    /// Its first keys get [`ENTRY_MS`].
     may_queue: bool,
     /// Since when keys have been awaited.
     asked_ms: Option<u64>,
@@ -73,8 +64,11 @@ pub(super) struct Line {
     told_ms: u64,
     /// It said then that her turn is near.
     is_near: bool,
-    /// Until then a question may be on its way, and other requests wait behind it.
-    pub uploads_ms: u64,
+    /// Other requests wait behind it.
+    pub upload: Option<Upload>,
+    /// The longest that it has taken for its keys or to call for her question, and when that was.
+    slowest: (u64, u64),
+    has_called: bool,
     used_ms: u64,
     /// The page that it last said is still to come.
     pub next: u64,
@@ -111,6 +105,17 @@ pub(super) struct Lines {
     /// Those of them that were out of room.
     full: BTreeSet<RelayId>,
     dialled_ms: u64,
+    /// The least that a handshake could take, by all that she has timed.
+    quickest_ms: u64,
+    /// The pair that has the question for which she now seeks a front.
+    pub holders: Option<Pair>,
+    /// When each replica last crawled.
+    crawled_ms: BTreeMap<RelayId, u64>,
+    /// Of lines, since a page last came on time.
+    timeouts: usize,
+    /// Those that she has begun, and those that she has left since one arrived.
+    uploads: usize,
+    left_uploads: usize,
     /// Something in this pass waits for keys. Otherwise the phone gives up its places in queues.
     pub is_seeking: bool,
 }
@@ -165,6 +170,9 @@ impl Line {
     }
 
     fn has_hung(&self, reading: &Reading) -> bool {
+        if let Some(upload) = &self.upload {
+            return reading.clock.has_come(upload.hangs_ms());
+        }
         let Some(asked_ms) = self.asked_ms.filter(|_| !self.connection.is_excused()) else {
             return false;
         };
@@ -173,8 +181,8 @@ impl Line {
             .clock
             .has_come(match (self.answered, self.connection.heard_ms) {
                 (None, 0) => since_ms + UNREACHED_MS,
-                (None, _) => since_ms.max(self.told_ms) + QUEUED_MS,
-                (Some(_), heard_ms) => since_ms.max(heard_ms).max(self.uploads_ms) + SILENT_MS,
+                (None, _) => since_ms.max(self.told_ms) + PATIENT_MS,
+                (Some(_), heard_ms) => since_ms.max(heard_ms) + PATIENT_MS,
             })
     }
 
@@ -184,7 +192,9 @@ impl Line {
 
     pub fn note_next(&mut self, next: u64, now_ms: u64) {
         if std::mem::replace(&mut self.next, next) < next && self.answered.is_some() {
-            self.heeded_ms = now_ms + OWN_FRONT_MS;
+            // When a stall ends, her own front gets that long to bring the page. Otherwise every phone whose
+            // question fell in that moment would move.
+            self.heeded_ms = now_ms + HEAD_START_MS;
         }
     }
 
@@ -214,11 +224,6 @@ impl Line {
         number
     }
 
-    pub fn end_sharing(&mut self, sharing: SharingNumber) {
-        self.sharings.retain(|it| *it != sharing);
-        self.send(&Request::End { sharing });
-    }
-
     fn outdate_keys(&mut self) {
         self.is_outdated = true;
     }
@@ -244,12 +249,20 @@ impl Line {
         };
         let since_ms = asked_ms.max(excused_ms);
         let slow_ms = match (self.connection.is_excused(), heard_ms) {
-            (true, _) => asked_ms + HANDSHAKE_MS,
+            (true, _) => asked_ms + PROMPT_MS,
             (false, 0) => since_ms + HEAD_START_MS,
-            (false, _) if self.may_queue && self.answered.is_none() => since_ms + RETURN_MS,
-            (false, _) => heard_ms.clamp(since_ms, since_ms + HANDSHAKE_MS) + HANDSHAKE_MS,
+            (false, _) if self.may_queue && self.answered.is_none() => since_ms + ENTRY_MS,
+            (false, _) => heard_ms.clamp(since_ms, since_ms + PROMPT_MS) + PROMPT_MS,
         };
         reading.clock.has_come(slow_ms)
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        if self.upload.is_some() || self.asked_ms.is_some() {
+            self.connection.abandon();
+        }
     }
 }
 
@@ -264,6 +277,12 @@ impl Lines {
             unreached: BTreeSet::new(),
             full: BTreeSet::new(),
             dialled_ms: 0,
+            quickest_ms: u64::MAX,
+            crawled_ms: BTreeMap::new(),
+            timeouts: 0,
+            holders: None,
+            uploads: 0,
+            left_uploads: 0,
             is_seeking: false,
         }
     }
@@ -280,6 +299,130 @@ impl Lines {
             Some((_, line)) => line.is_slow(reading),
             None => !self.may_dial(reading, relay),
         }
+    }
+
+    pub fn upload(&self) -> Option<(LineId, &Upload)> {
+        (self.open.iter()).find_map(|(id, line)| Some((*id, line.upload.as_ref()?)))
+    }
+
+    pub fn note_overdue_upload(&mut self) {
+        let uploads = self.open.values_mut().filter_map(|it| it.upload.as_mut());
+        uploads.for_each(|it| it.is_overdue = true);
+    }
+
+    /// Its front has answered.
+    pub fn end_upload(&mut self, now_ms: u64) {
+        let upload = self.open.values_mut().find_map(|it| it.upload.take());
+        if let Some(it) = upload.filter(|it| it.is_overdue) {
+            self.pipe.uploaded(now_ms - it.began_ms);
+        }
+        self.left_uploads = 0;
+    }
+
+    /// Another is about to begin, and she has one at most.
+    pub fn leave_upload(&mut self, reading: &mut Reading) {
+        if let Some((id, _)) = self.upload() {
+            self.open.remove(&id);
+            self.left_uploads += 1;
+            reading.blame(id.source(), Trouble::Stale);
+        }
+        self.uploads += 1;
+        self.report_upload(reading);
+    }
+
+    /// A front ticks while a slow upload moves.
+    pub fn note_tick(&mut self, reading: &Reading, id: LineId) {
+        let upload = self.open.get_mut(&id).and_then(|it| it.upload.as_mut());
+        if upload.is_some_and(|it| it.note_move(reading.now_ms())) {
+            self.report_upload(reading);
+        }
+    }
+
+    fn report_upload(&self, reading: &Reading) {
+        if self.uploads <= REPORTED_UPLOADS {
+            reading.report(Report::Uploading);
+        }
+    }
+
+    /// It took so long to say that it lacks her question.
+    pub fn note_call(&mut self, id: LineId, took_ms: u64) {
+        self.quickest_ms = self.quickest_ms.min(ROUND_TRIPS * took_ms);
+        self.open.entry(id).and_modify(|it| it.has_called = true);
+    }
+
+    pub fn end_sharing(&mut self, id: LineId, sharing: SharingNumber) {
+        let Some(line) = self.open.get_mut(&id) else {
+            return;
+        };
+        line.sharings.retain(|it| *it != sharing);
+        line.send(&Request::End { sharing });
+        if line.upload.as_ref().is_some_and(|it| it.sharing == sharing) {
+            match line.sharings.is_empty() {
+                true => drop(self.open.remove(&id)),
+                false => line.upload = None,
+            }
+        }
+    }
+
+    fn lag_ms(&self, line: &Line) -> u64 {
+        line.slowest.0.saturating_sub(self.quickest_ms)
+    }
+
+    /// Whether its line shows so much room that the upload should go there instead.
+    pub fn outruns_upload(&self, reading: &Reading, relay: RelayId) -> bool {
+        let lag = (self.with_room(relay)).map_or((0, 0), |(_, it)| (self.lag_ms(it), it.slowest.1));
+        let yields_ms = self
+            .upload()
+            .and_then(|it| it.1.yields_ms(lag, self.left_uploads));
+        yields_ms.is_some_and(|ms| reading.clock.has_come(ms))
+    }
+
+    pub fn crawls(&self, reading: &Reading, relay: RelayId) -> bool {
+        self.with_room(relay).is_some_and(|(_, line)| {
+            self.lag_ms(line) > PROMPT_MS && !reading.clock.has_come(line.slowest.1 + PATIENT_MS)
+        })
+    }
+
+    /// How many replicas have lately answered, but only at a crawl.
+    fn crawlers(&self, reading: &Reading) -> usize {
+        let is_recent = |it: &&u64| !reading.clock.has_come(**it + 2 * HELD_MS);
+        self.crawled_ms.values().filter(is_recent).count()
+    }
+
+    fn note_crawlers(&mut self, now_ms: u64) {
+        for (id, line) in &self.open {
+            if line.upload.as_ref().is_some_and(|it| it.is_overdue) {
+                self.crawled_ms.insert(id.0, now_ms);
+            } else if self.lag_ms(line) > PROMPT_MS {
+                let at_ms = self.crawled_ms.entry(id.0).or_default();
+                *at_ms = line.slowest.1.max(*at_ms);
+            }
+        }
+    }
+
+    /// On a full link every handshake takes from an upload. So once a line has crawled, she tries as many others as
+    /// it takes to find an honest one beside two that are dead, and then keeps what she has.
+    fn may_probe(&self, reading: &Reading) -> bool {
+        let is_uploading = self.upload().is_some();
+        let shows_no_room = |it: &&Line| {
+            it.answered.is_none() || self.lag_ms(it) > PROMPT_MS || is_uploading && it.has_called
+        };
+        let lines = Vec::from_iter(self.open.values().filter(shows_no_room));
+        let answered = lines.iter().filter(|it| it.answered.is_some()).count();
+        (answered <= MAY_BE_FAULTY && lines.len() + self.timeouts <= MAY_BE_FAULTY + 1)
+            || self.crawlers(reading) == 0
+            || self.open.values().all(|it| it.connection.heard_ms == 0)
+            || reading.clock.has_come(self.dialled_ms + HELD_MS)
+    }
+
+    /// Whether her link seems to be full, or has lately. One liar cannot make it seem so.
+    pub fn is_full(&self, reading: &Reading) -> bool {
+        self.crawlers(reading) > 1
+    }
+
+    /// Whether it has no room for what can wait.
+    pub fn is_strained(&self, reading: &Reading) -> bool {
+        self.upload().is_some() || self.is_full(reading)
     }
 
     /// How many replicas make the phone wait.
@@ -305,12 +448,17 @@ impl Lines {
         let queued = self.queued();
         let is_crowded = !queued.is_empty() && queued.union(&self.full).count() > MAY_BE_FAULTY;
         let has_waited =
-            || !self.open.is_empty() && reading.clock.has_come(self.dialled_ms + CROWDED_MS);
+            || !self.open.is_empty() && reading.clock.has_come(self.dialled_ms + HELD_MS);
         let is_fresh = |it: &Line| {
             let dialled_ms = it.asked_ms.filter(|_| it.answered.is_none());
-            dialled_ms.is_some_and(|ms| !reading.clock.has_come(ms + RETURN_MS))
+            dialled_ms.is_some_and(|ms| !reading.clock.has_come(ms + ENTRY_MS))
+        };
+        let spares_upload = || {
+            self.holders.is_some_and(|it| it.contains(&relay))
+                && (self.open.values()).all(|it| it.answered.is_some() && it.upload.is_none())
         };
         queued.len() <= MAY_BE_FAULTY
+            && (self.may_probe(reading) || spares_upload())
             && !(self.crowd.was_lately(reading) && self.open.values().any(is_fresh))
             && (!self.crowd.holds(reading) || has_waited())
             && (!is_crowded || reading.clock.has_come(self.dialled_ms + UNREACHED_MS))
@@ -398,7 +546,7 @@ impl Lines {
             {
                 line.ask_for_keys(now_ms);
             }
-            let counts = (line.asked_ms).is_none_or(|ms| !reading.clock.has_come(ms + ANSWER_MS));
+            let counts = (line.asked_ms).is_none_or(|ms| !reading.clock.has_come(ms + PROMPT_MS));
             asked.extend(counts.then_some(id.0));
         }
         let replicas = reading.replicas();
@@ -406,6 +554,7 @@ impl Lines {
             if let Source::Relay(relay) = *source
                 && asked.len() <= replicas.len() / 2
                 && self.open.keys().all(|it| it.0 != relay)
+                && (self.open.values()).all(|it| it.answered.is_some() || it.is_slow(reading))
                 && reading.clock.has_come(reading.order.record(*source).1)
                 && self.may_dial(reading, relay)
             {
@@ -419,6 +568,11 @@ impl Lines {
     pub fn is_back(&self, relay: RelayId) -> bool {
         self.with_room(relay)
             .is_some_and(|(_, line)| line.is_return)
+    }
+
+    /// Whether it offers that one's key.
+    pub fn hears(&self, relay: RelayId, other: RelayId) -> bool {
+        (self.with_room(relay)).is_some_and(|(_, line)| line.key_of(other).is_some())
     }
 
     pub fn has_line(&self, relay: RelayId) -> bool {
@@ -508,7 +662,9 @@ impl Lines {
             asked_ms: Some(reading.now_ms()),
             told_ms: 0,
             is_near: false,
-            uploads_ms: 0,
+            upload: None,
+            slowest: (0, 0),
+            has_called: false,
             used_ms: reading.now_ms(),
             next: 0,
             directory: 0,
@@ -531,6 +687,10 @@ impl Lines {
             let now_ms = reading.now_ms();
             let took_ms =
                 (line.asked_ms.take()).map_or(0, |asked_ms| now_ms - asked_ms.max(line.told_ms));
+            let round_trips = line.answered.map_or(1, |_| ROUND_TRIPS);
+            let trips_ms = took_ms.min(now_ms - line.connection.excused_ms);
+            self.quickest_ms = self.quickest_ms.min(round_trips * trips_ms);
+            line.slowest = line.slowest.max((trips_ms, now_ms));
             (line.keys, line.answered) = (keys, Some((now_ms, took_ms)));
             (line.is_outdated, line.used_ms) = (false, now_ms);
             reading.connections.note_dial(&line.connection);
@@ -551,6 +711,7 @@ impl Lines {
 
     pub fn saw_timely_page(&mut self) {
         self.redials.reset();
+        self.timeouts = 0;
         self.crowd.leave();
         self.full.clear();
     }
@@ -564,9 +725,14 @@ impl Lines {
                 false => self.full.remove(&id.0),
             };
             reading.connections.note_end(id.source(), &line.connection);
-            if line.connection.heard_ms > 0
-                && matches!(&trouble, Trouble::Unreachable(it) if it.kind() == ErrorKind::TimedOut)
-            {
+            let has_timed_out =
+                matches!(&trouble, Trouble::Unreachable(it) if it.kind() == ErrorKind::TimedOut);
+            // A relay too gives up on a handshake that crawls.
+            let was_slow = line
+                .asked_ms
+                .is_some_and(|ms| reading.now_ms() > ms + PROMPT_MS);
+            self.timeouts += usize::from(has_timed_out || was_slow);
+            if line.connection.heard_ms > 0 && has_timed_out {
                 reading.order.note_silence(id.source());
             }
             reading.blame(id.source(), trouble);
@@ -581,6 +747,7 @@ impl Lines {
             && self.queues() > MAY_BE_FAULTY
             && line.answered.is_none()
             && !self.crowd.lasts(reading)
+            && self.may_probe(reading)
             && reading
                 .clock
                 .has_come(line.connection.heard_ms + UNREACHED_MS)
@@ -602,7 +769,7 @@ impl Lines {
                 id.1 <= best
                     || it.is_near
                     || it.answered.is_some()
-                    || it.asked_ms >= Some(asked_ms + CROWDED_MS)
+                    || it.asked_ms >= Some(asked_ms + HELD_MS)
             });
         }
     }
@@ -611,11 +778,12 @@ impl Lines {
     pub fn flush(&mut self, reading: &mut Reading) {
         self.trade_last_place(reading);
         self.give_up_later_places(reading);
-        let is_seeking = std::mem::take(&mut self.is_seeking);
+        self.note_crawlers(reading.now_ms());
+        let is_seeking = std::mem::take(&mut self.is_seeking) || self.upload().is_some();
         self.open.retain(|id, line| {
             let stays = !line.sharings.is_empty()
-                || (is_seeking && line.asked_ms.is_some())
-                || (line.answered.is_some() && !reading.clock.has_come(line.used_ms + SPARE_MS));
+                || is_seeking
+                || (line.answered.is_some() && !reading.clock.has_come(line.used_ms + RECENT_MS));
             self.unreached
                 .extend((!stays && line.answered.is_none()).then_some(id.0));
             stays

@@ -14,7 +14,9 @@
 //! | [`asking`] | What each of them is sent. Nothing else knows a slot's channel |
 //! | [`attempt`], [`deadline`] | Whether a sharing still serves |
 //! | [`line`], [`leg`], [`pipe`] | What goes on a connection |
+//! | [`upload`] | Whether a question that is on its way goes elsewhere instead |
 //! | [`crowd`] | Whether to keep to one queue |
+//! | [`patience`] | How long she waits |
 //! | [`stamps`] | What the replicas' clocks show |
 //! | [`sums`], [`parts`] | When a page is complete |
 //!
@@ -31,6 +33,7 @@ mod home;
 mod leg;
 mod line;
 mod parts;
+mod patience;
 mod pipe;
 mod purpose;
 mod question;
@@ -39,12 +42,13 @@ mod stamps;
 mod subscriber;
 mod subscription;
 mod sums;
+mod upload;
 mod versions;
 mod vigil;
 
 pub(super) use doubts::MAY_BE_FAULTY;
 pub(super) use leg::URGENT_PAGES;
-pub(super) use line::QUEUED_MS;
+pub(super) use patience::PATIENT_MS;
 pub(super) use relays::{Claim, Claimant};
 pub(super) use subscriber::Subscriber;
 pub(super) use vigil::Vigil;

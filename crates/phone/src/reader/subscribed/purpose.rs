@@ -13,10 +13,10 @@ use crate::consent::Way;
 use crate::reader::audits::Pair;
 use crate::reader::reading::Reading;
 use crate::transport::Source;
+use lantern_protocol::DAY_MS;
 
 /// A backlog of more takes its two relays seconds to prepare.
 const LONG_BACKLOG_PAGES: u64 = 1000;
-const DAY_MS: u64 = 86_400_000;
 
 pub(super) struct Purpose {
     pub way: Way,

@@ -64,6 +64,10 @@ impl Question {
         self.called_by.insert(front);
     }
 
+    pub fn is_called_by(&self, front: RelayId) -> bool {
+        self.called_by.contains(&front)
+    }
+
     pub fn has_had_enough(&self, front: RelayId) -> bool {
         self.uploads.get(&front) >= Some(&UPLOADS_TO_A_FRONT)
     }

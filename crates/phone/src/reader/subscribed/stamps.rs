@@ -8,12 +8,11 @@ use lantern_subscription::time::{Nonce, Stamp, root_of};
 use rand::RngExt;
 
 use super::line::{LineId, Lines};
+use super::patience::ENTRY_MS;
 use crate::buffered::Lead;
 use crate::reader::reading::Reading;
 use crate::transport::Source;
 
-/// For a line, while no dial has shown a sign of life.
-const LINE_MS: u64 = 3000;
 /// A front that holds the stamps back can make the time seem earlier, by no more than this.
 const ANSWER_MS: u64 = 2000;
 /// Clocks that are as near as this are the same, as they are by dates in whole seconds.
@@ -53,7 +52,7 @@ impl Stamps {
             }
             wanted @ Self::Wanted { since_ms }
                 if lines.await_first_keys(reading)
-                    || lines.are_keys_awaited() && !reading.clock.has_come(since_ms + LINE_MS) =>
+                    || lines.are_keys_awaited() && !reading.clock.has_come(since_ms + ENTRY_MS) =>
             {
                 wanted
             }

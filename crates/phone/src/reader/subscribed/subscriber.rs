@@ -11,6 +11,7 @@ use super::doubts::Teams;
 use super::fallback::Fallback;
 use super::line::{Line, LineId};
 use super::parts::{Parts, page_of};
+use super::patience::{HEAD_START_MS, RECENT_MS};
 use super::purpose::count;
 use super::relays::{Claim, Claimant, Relays};
 use super::stamps::Stamps;
@@ -28,12 +29,8 @@ use crate::reader::time::by_dates::ByDates;
 use crate::reader::vouched::Vouched;
 use crate::transport::Source;
 
-/// How long a subscription is kept that nothing needs. A backlog may come back to its layout.
-const IDLE_MS: u64 = 10_000;
 /// Phones share for a new layout at random within this time before it begins.
 const AHEAD_MS: u64 = 1_200_000;
-/// How long sharing waits for the time, or for a directory that a front has named.
-const HOLD_MS: u64 = 1000;
 
 pub(in crate::reader) struct Subscriber {
     relays: Relays,
@@ -252,7 +249,7 @@ impl Subscriber {
     pub fn front(&self) -> Option<RelayId> {
         let attempts = self.subscriptions.iter().flat_map(|it| &it.attempts);
         attempts
-            .filter(|it| !it.is_spent)
+            .filter(|it| it.is_counted())
             .find_map(|it| it.plan.front)
     }
 
@@ -297,8 +294,13 @@ impl Subscriber {
         self.stamps.poll(reading, &mut self.relays.lines)
     }
 
+    /// Whether whatever is slow is likely to be so everywhere, so that more dials would only make it worse.
     pub fn was_in_crowd(&self, reading: &Reading) -> bool {
-        self.relays.lines.crowd.was_lately(reading)
+        self.relays.lines.crowd.was_lately(reading) || self.relays.lines.is_strained(reading)
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.relays.lines.upload().is_some()
     }
 
     pub fn queues(&self) -> usize {
@@ -394,6 +396,7 @@ impl Subscriber {
                 }
                 Reply::Tick { next, words } => {
                     line.note_next(next, reading.now_ms());
+                    self.relays.lines.note_tick(reading, id);
                     words.into_iter().for_each(|word| self.vouched.add(word));
                 }
                 Reply::Time { path, stamps } => self.stamps.hear(reading, id, &path, &stamps),
@@ -491,10 +494,10 @@ impl Subscriber {
         self.review_fallback(reading);
         let is_holding = time.is_asking() || !self.versions.is_idle();
         self.holding_ms = is_holding.then(|| self.holding_ms.unwrap_or(reading.now_ms()));
-        let may_share =
-            (self.holding_ms).is_none_or(|since_ms| reading.clock.has_come(since_ms + HOLD_MS));
+        let may_share = (self.holding_ms)
+            .is_none_or(|since_ms| reading.clock.has_come(since_ms + HEAD_START_MS));
         let fronts = self.subscriptions.iter().flat_map(|subscription| {
-            let hopes = subscription.attempts.iter().filter(|it| !it.is_spent);
+            let hopes = subscription.attempts.iter().filter(|it| it.is_counted());
             hopes.filter_map(|it| Some((subscription.purpose.index, it.plan.front?)))
         });
         self.relays.fronts = fronts.collect();
@@ -502,7 +505,7 @@ impl Subscriber {
             it.go_on(reading, &mut self.relays, may_share);
             if it.is_wanted() || it.ahead_ms.is_some() {
                 it.used_ms = reading.now_ms();
-            } else if reading.clock.has_come(it.used_ms.saturating_add(IDLE_MS)) {
+            } else if reading.clock.has_come(it.used_ms.saturating_add(RECENT_MS)) {
                 it.attempts
                     .drain(..)
                     .for_each(|it| it.end(&mut self.relays));

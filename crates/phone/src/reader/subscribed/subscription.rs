@@ -7,23 +7,20 @@ use lantern_protocol::{LayoutId, RelayId, SignedDirectory};
 use lantern_subscription::frames::{self, Reply, SharingNumber};
 
 use super::asking::{Asking, Lack};
-use super::attempt::Attempt;
-use super::doubts::Plan;
+use super::attempt::{Attempt, Standing};
+use super::doubts::{Candidate, Plan};
 use super::leg::Following;
 use super::line::LineId;
+use super::patience::{HEAD_START_MS, PATIENT_MS};
 use super::purpose::{Draw, Purpose};
 use super::relays::Relays;
+use super::upload::Upload;
 use crate::consent::Way;
 use crate::error::Trouble;
 use crate::reader::backoff::Backoff;
 use crate::reader::reading::Reading;
 use crate::transport::Source;
 
-/// Once one front has too few partners, the next gets this long before all the others are tried
-/// too. One after another would take too long to show that none has enough.
-const HEAD_START_MS: u64 = 1000;
-/// Between sharings for a layout that has not begun. Its version may not have reached the replicas.
-const AHEAD_AGAIN_MS: u64 = 15_000;
 const MAX_SPENT: usize = 2;
 /// For sharings since a page last came on time. The first can try every four of six replicas.
 const RETRIES: Backoff = Backoff::new(15, 1000, 2500);
@@ -66,7 +63,7 @@ impl Subscription {
     }
 
     pub fn is_wanted(&self) -> bool {
-        self.purpose.wants.follows || !self.purpose.wants.fetches.is_empty()
+        self.purpose.wants.are_any()
     }
 
     /// Whether it has all the pages that its front has said exist.
@@ -86,14 +83,14 @@ impl Subscription {
         let Purpose {
             wants, deadlines, ..
         } = &mut self.purpose;
-        deadlines.end_uploads();
         if wants.fetches.is_empty() && !is_first {
             deadlines.end_backlog();
         }
-        if self.attempts.iter().all(|it| it.is_spent)
-            && let Some(it) = (self.attempts.iter_mut()).find(|it| it.is_late && it.keeps_up(wants))
+        let is_on_time = |it: &&mut Attempt| it.standing == Standing::Late && it.keeps_up(wants);
+        if !self.attempts.iter().any(Attempt::is_counted)
+            && let Some(it) = self.attempts.iter_mut().find(is_on_time)
         {
-            (it.is_spent, it.is_late) = (false, false);
+            it.standing = Standing::Counted;
         }
         self.retries.reset();
         self.tour.reset();
@@ -125,15 +122,15 @@ impl Subscription {
         {
             self.ahead_ms = self.ahead_ms.min(Some(reading.now_ms()));
         }
-        if attempt.hear((reading, relays, &mut self.purpose), leg, reply)? && !attempt.is_spent {
+        if attempt.hear((reading, relays, &mut self.purpose), leg, reply)? && attempt.is_counted() {
             if let Some(question) = &mut self.purpose.question
                 && let Some(pair) = attempt.asking.pair()
                 && let Some(line) = relays.lines.open.get(&attempt.legs[leg].line)
             {
                 question.home.note_served(reading, pair, line);
             }
-            (self.attempts.iter_mut().enumerate())
-                .for_each(|(other, it)| it.is_over |= other != place);
+            let others = (self.attempts.iter_mut().enumerate()).filter(|it| it.0 != place);
+            others.for_each(|(_, it)| it.standing = Standing::Over);
         }
         self.sweep(relays);
         Ok(())
@@ -145,17 +142,20 @@ impl Subscription {
         if self.purpose.question.is_some() {
             let holders = relays.directory(reading).clone();
             if self.purpose.retire_question(reading, &holders) {
-                (self.attempts.iter_mut()).for_each(|it| (it.is_spent, it.is_late) = (true, false));
+                (self.attempts.iter_mut()).for_each(|it| it.standing = Standing::Retired);
             }
         }
-        let mut spent = self.attempts.iter().filter(|it| it.is_spent).count();
+        let mut spent = self.attempts.iter().filter(|it| !it.is_counted()).count();
         for attempt in &mut self.attempts {
             attempt.go_on(reading, relays, &mut self.purpose);
-            attempt.is_over |= attempt
+            let is_surplus = spent > MAX_SPENT && attempt.standing != Standing::Straining;
+            if !attempt.is_counted() && (is_idle || is_surplus) {
+                (attempt.standing, spent) = (Standing::Over, spent.saturating_sub(1));
+            } else if attempt
                 .asking
-                .has_lapsed(reading, relays.directory(reading));
-            if attempt.is_spent && (is_idle || spent > MAX_SPENT) {
-                (attempt.is_over, spent) = (true, spent.saturating_sub(1));
+                .has_lapsed(reading, relays.directory(reading))
+            {
+                attempt.standing = Standing::Over;
             }
         }
         self.sweep(relays);
@@ -175,12 +175,39 @@ impl Subscription {
     }
 
     fn sweep(&mut self, relays: &mut Relays) {
-        (self.attempts.extract_if(.., |it| it.is_over)).for_each(|it| it.end(relays));
+        let over = (self.attempts).extract_if(.., |it| it.standing == Standing::Over);
+        over.for_each(|it| it.end(relays));
+    }
+
+    fn candidates(&self, reading: &Reading, relays: &Relays) -> Vec<Candidate> {
+        let mut replicas = relays.candidates(reading, &self.purpose);
+        (replicas.iter_mut()).for_each(|it| it.is_slow |= self.is_no_help(reading, relays, it.id));
+        replicas
+    }
+
+    /// Whether asking there would only add to what fills her link. It takes room to send her question while that is
+    /// on its way elsewhere, or while a replica that has it may yet serve her. Nor does a stalled shard call for it.
+    fn is_no_help(&self, reading: &Reading, relays: &Relays, front: RelayId) -> bool {
+        let (lines, question) = (&relays.lines, self.purpose.question.as_ref());
+        if lines.upload().is_some_and(|(id, _)| id.0 == front) {
+            return true;
+        }
+        let Some(question) = question.filter(|it| it.is_called_by(front)) else {
+            return false;
+        };
+        if lines.upload().is_some() {
+            return !lines.outruns_upload(reading, front);
+        }
+        let mut holders = question.home.pair().into_iter().flatten();
+        let has_hope = self.attempts.iter().any(|it| !it.is_counted())
+            || holders.any(|it| it != front && lines.hears(front, it));
+        let is_late = self.attempts.iter().any(|it| it.standing == Standing::Late);
+        has_hope && lines.crawls(reading, front) || is_late && !self.lacks_pages(relays)
     }
 
     fn plan(&self, reading: &mut Reading, relays: &mut Relays, trying: &[Plan]) -> Option<Plan> {
         relays.doubts.forget_old(reading.now_ms());
-        let replicas = relays.candidates(reading, &self.purpose);
+        let replicas = self.candidates(reading, relays);
         let (teams, now_ms) = (relays.teams(reading, self.purpose.way)?, reading.now_ms());
         // Asking the same front again takes no dial and no upload.
         let stays_at = (self.purpose.stays_at).filter(|_| trying.is_empty());
@@ -201,7 +228,7 @@ impl Subscription {
             .front
             .filter(|it| is_free && self.purpose.stays_at != Some(*it)))
         .and_then(|front| {
-            let replicas = relays.candidates(reading, &self.purpose);
+            let replicas = self.candidates(reading, relays);
             let home = &mut self.purpose.question.as_mut()?.home;
             home.plan_after_outage(
                 reading,
@@ -216,7 +243,7 @@ impl Subscription {
     /// Asks her own pair again once that has restarted. A backlog would lose its place by that.
     fn go_home(&mut self, reading: &mut Reading, relays: &mut Relays) {
         if let [only] = &self.attempts[..]
-            && !only.is_spent
+            && only.is_counted()
             && only.asking.has_passed
             && only.legs[0].following == Following::Yes
             && self.purpose.wants.fetches.is_empty()
@@ -228,14 +255,17 @@ impl Subscription {
             && relays.lines.open[&line].keeps_up(self.purpose.wants.next)
         {
             question.home.note_return(reading, &mut relays.doubts);
-            self.attempts[0].is_spent = self.begin(reading, relays, &plan, &[line]);
+            if self.begin(reading, relays, &plan, &[line]) {
+                self.attempts[0].standing = Standing::Retired;
+            }
         }
     }
 
     /// Moves to a better front, once that has answered. Otherwise a relay that was restarted would
     /// stay idle for hours, and a phone that asks directly would go on paying for that.
     fn review(&mut self, reading: &mut Reading, relays: &mut Relays) {
-        if !matches!(&self.attempts[..], [only] if !only.is_spent)
+        if !matches!(&self.attempts[..], [only] if only.is_counted())
+            || relays.lines.is_strained(reading)
             || !reading.clock.has_come(self.reviews.at_ms)
         {
             return;
@@ -248,6 +278,7 @@ impl Subscription {
         let is_better = |new: &RelayId| {
             (self.attempts[0].plan.front).is_none_or(|old| {
                 self.is_displaced
+                    && !(self.purpose.is_encrypted() && self.attempts[0].plan.team.contains(new))
                     && !reading.order.record(Source::Relay(*new)).0
                     && place(*new) < place(old)
                     && !suspects.contains(new)
@@ -258,18 +289,19 @@ impl Subscription {
                 let Some(line) = relays.lines.prepare(reading, better) else {
                     return;
                 };
-                self.attempts[0].is_spent =
-                    relays.lines.open[&line].keeps_up(self.purpose.wants.next);
+                if relays.lines.open[&line].keeps_up(self.purpose.wants.next) {
+                    self.attempts[0].standing = Standing::Retired;
+                }
             }
             // On a slow path every dial seems slow, and the next review would dial again.
             None if relays.lines.are_keys_awaited() => return relays.lines.is_seeking = true,
             None => {}
         }
-        if self.attempts[0].is_spent {
+        if !self.attempts[0].is_counted() {
             (self.purpose.question.iter_mut()).for_each(|it| it.home.give_up());
         }
         let is_calm = !order.iter().any(|it| reading.order.record(*it).0);
-        if is_calm && !self.attempts[0].is_spent && self.attempts[0].plan.front.is_some() {
+        if is_calm && self.attempts[0].is_counted() && self.attempts[0].plan.front.is_some() {
             self.reviews.reset();
         }
         self.reviews.note_try(reading);
@@ -277,20 +309,27 @@ impl Subscription {
 
     /// Keeps one sharing that it counts on, or several while it does not know which will serve.
     fn share(&mut self, reading: &mut Reading, relays: &mut Relays, may_share: bool) {
-        let hopes = || self.attempts.iter().filter(|it| !it.is_spent);
-        if hopes().any(|it| it.asking.has_passed || !self.is_wanted()) {
+        let hopes = || self.attempts.iter().filter(|it| it.is_counted());
+        // The subscription whose question is on its way sees to that first.
+        let is_anothers = |(id, it): (_, &Upload)| self.find(id, it.sharing).is_none();
+        if hopes().any(|it| it.asking.has_passed || !self.is_wanted())
+            || relays.lines.upload().is_some_and(is_anothers)
+        {
             return;
         }
         let mut trying = Vec::from_iter(hopes().map(|it| it.plan.clone()));
-        relays.lines.is_seeking |= trying.is_empty();
+        relays.lines.is_seeking |= trying.is_empty() || self.purpose.is_encrypted();
+        relays.lines.holders = (self.purpose.question.as_ref()).and_then(|it| it.home.pair());
         let stranded = self.stranded_fronts(reading, relays);
         let is_stranded = stranded > 0;
+        // One after another would take too long to show that no front has enough partners.
         let tries_all = stranded > 1
             || is_stranded
                 && hopes().any(|it| reading.clock.has_come(it.asking.began_ms + HEAD_START_MS));
         let is_touring = trying.is_empty()
             && !self.attempts.is_empty()
             && !is_stranded
+            && relays.lines.upload().is_none()
             && !self.lacks_pages(relays);
         let tour_ms = if is_touring { self.tour.at_ms } else { 0 };
         let mut new = Vec::new();
@@ -304,6 +343,7 @@ impl Subscription {
                 || (tries_all && trying.iter().all(|it| it.front != plan.front)))
             && reading.clock.has_come(plan.at_ms)
             && !self.would_ask_again(reading, relays, &plan)
+            && !plan.front.is_some_and(|it| self.is_no_help(reading, relays, it))
         {
             relays
                 .fronts
@@ -334,7 +374,12 @@ impl Subscription {
             return;
         }
         for (plan, lines) in new.into_iter().flatten() {
-            if !self.begin(reading, relays, &plan, &lines) {
+            if plan
+                .front
+                .is_some_and(|it| self.is_no_help(reading, relays, it))
+            {
+                continue;
+            } else if !self.begin(reading, relays, &plan, &lines) {
                 return self.share(reading, relays, may_share);
             } else if is_touring {
                 self.tour.note_try(reading);
@@ -342,13 +387,14 @@ impl Subscription {
         }
     }
 
-    /// In a crowd, a front that is late with one sharing would be no sooner with another.
+    /// In a crowd or on a full link, a front that is late with one sharing would be no sooner with another.
     fn would_ask_again(&self, reading: &Reading, relays: &Relays, plan: &Plan) -> bool {
         let follows = |it: &Attempt| it.legs.iter().all(|leg| leg.following == Following::Yes);
         self.purpose.stays_at.is_none()
-            && (self.attempts.iter())
-                .any(|it| it.is_late && it.plan.front == plan.front && follows(it))
-            && relays.lines.crowd.lasts(reading)
+            && (self.attempts.iter()).any(|it| {
+                it.standing == Standing::Late && it.plan.front == plan.front && follows(it)
+            })
+            && (relays.lines.crowd.lasts(reading) || relays.lines.is_strained(reading))
     }
 
     /// Returns false if a key is lacking, which rules the plan out.
@@ -365,16 +411,16 @@ impl Subscription {
                     .attempts
                     .push_mut(Attempt::new(plan.clone(), asking, legs));
                 attempt.go_on(reading, relays, &mut self.purpose);
-                self.is_displaced = reading
-                    .replicas()
-                    .iter()
-                    .any(|it| reading.order.record(*it).0);
+                self.is_displaced = (reading.replicas().iter())
+                    .any(|it| reading.order.record(*it).0)
+                    && (self.purpose.question.iter()).all(|it| it.home.has_left_for(&plan.team));
                 if !self.purpose.is_encrypted() {
                     self.purpose.draw = Draw::new(reading);
                 }
                 self.retries.note_try(reading);
                 if let Some(ahead_ms) = &mut self.ahead_ms {
-                    *ahead_ms = reading.now_ms() + AHEAD_AGAIN_MS;
+                    // Its version may not have reached the replicas.
+                    *ahead_ms = reading.now_ms() + PATIENT_MS / 2;
                 }
                 return true;
             }

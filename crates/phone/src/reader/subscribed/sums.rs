@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::leg::Sum;
+use super::patience::HELD_MS;
 
 /// More than the fetches that a subscription has out at once.
 const MAX_PAGES: usize = 2048;
-/// Replicas may start to follow at different pages, so some are never complete.
-const KEPT_MS: u64 = 120_000;
 
 #[derive(Default)]
 pub(super) struct Sums(BTreeMap<(u64, bool), Begun>);
@@ -49,7 +48,7 @@ impl Sums {
             self.0.remove(&key);
             return Ok(Some(sum));
         } else if self.0.len() >= MAX_PAGES {
-            self.0.retain(|_, it| now_ms < it.at_ms + KEPT_MS);
+            self.0.retain(|_, it| now_ms < it.at_ms + 2 * HELD_MS);
         }
         self.0.insert(
             key,

@@ -6,15 +6,13 @@ use std::task::Poll;
 use lantern_protocol::SignedDirectory;
 use rand::seq::IndexedRandom;
 
+use super::patience::{HELD_MS, RECENT_MS};
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::connections::timed_out;
 use crate::reader::reading::Reading;
 use crate::transport::{Request, Source};
 
-/// Every phone asks at once, so an answer may have to queue.
-const SILENCE_MS: u64 = 10_000;
-const GIVE_UP_MS: u64 = 120_000;
 const LOOK_EVERY_MS: u64 = 12 * 3_600_000;
 /// One look goes on to so many other relays while none can be reached.
 const SPARE_RELAYS: usize = 7;
@@ -150,7 +148,7 @@ impl Asked {
     fn listen(&mut self, reading: &Reading) -> Poll<Result<Vec<u8>, Trouble>> {
         let connection = &mut self.connection;
         let answer = connection.body(SignedDirectory::MAX_BYTES, reading.now_ms());
-        let over_ms = (connection.active_ms() + SILENCE_MS).min(connection.asked_ms + GIVE_UP_MS);
+        let over_ms = (connection.active_ms() + RECENT_MS).min(connection.asked_ms + 2 * HELD_MS);
         match answer.is_pending() && reading.clock.has_come(over_ms) {
             true => Poll::Ready(Err(timed_out())),
             false => answer,

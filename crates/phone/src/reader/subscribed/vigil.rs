@@ -5,7 +5,7 @@
 
 use lantern_protocol::{Header, SignedDirectory};
 
-use super::line::QUEUED_MS;
+use super::patience::{PATIENT_MS, PROMPT_MS};
 use super::subscriber::Subscriber;
 use crate::reader::backoff::Backoff;
 use crate::reader::progress::Progress;
@@ -60,6 +60,10 @@ impl Vigil {
                 subscriber.versions.end_look();
             }
         }
+        // No front could bring a page before her question has arrived.
+        if subscriber.is_uploading() {
+            self.watch_ms = self.watch_ms.max(reading.now_ms() + PROMPT_MS);
+        }
         let late_ms = reading.timetable.overdue_ms().max(self.grace_ms);
         let is_late = reading
             .clock
@@ -79,12 +83,12 @@ impl Vigil {
                     .iter()
                     .all(|it| reading.order.record(*it).0);
             // A replica that has the phone in its queue will name the latest version.
-            let wait_ms = (QUEUED_MS * subscriber.queues() as u64).max(2 * WAKING_MS);
+            let wait_ms = (PATIENT_MS * subscriber.queues() as u64).max(2 * WAKING_MS);
             let is_long = is_deserted
                 || progress.is_contradicted()
                 || reading
                     .clock
-                    .has_come((late_ms + wait_ms).max(self.watch_ms.min(late_ms + QUEUED_MS)));
+                    .has_come((late_ms + wait_ms).max(self.watch_ms.min(late_ms + PATIENT_MS)));
             // So has one that has just answered, and its first page is about to come.
             let is_served =
                 (self.line_ms).is_some_and(|ms| !reading.clock.has_come(ms + WAKING_MS));

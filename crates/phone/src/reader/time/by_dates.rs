@@ -12,7 +12,7 @@ use lantern_protocol::Header;
 use crate::buffered::{BufferedConnection, Lead};
 use crate::reader::backoff::Backoff;
 use crate::reader::reading::Reading;
-use crate::reader::subscribed::{MAY_BE_FAULTY, QUEUED_MS, Subscriber};
+use crate::reader::subscribed::{MAY_BE_FAULTY, PATIENT_MS, Subscriber};
 use crate::report::Report;
 use crate::transport::{Head, Source};
 
@@ -156,7 +156,7 @@ impl Question {
         for (source, mut connection) in std::mem::take(&mut self.asked) {
             let answer = connection.body(Head::MAX_BYTES, reading.now_ms());
             let limit_ms = if connection.heard_ms > 0 {
-                QUEUED_MS
+                PATIENT_MS
             } else {
                 GIVE_UP_MS
             };

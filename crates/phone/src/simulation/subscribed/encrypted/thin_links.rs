@@ -4,8 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use super::*;
+use crate::keeper::State;
 use crate::report::Report;
 use crate::simulation::at;
+use crate::simulation::pieces::run_stored;
+use crate::simulation::storage::stored_phone;
 use crate::simulation::uplink::Uplink;
 
 const PHONES: u64 = 60;
@@ -99,9 +102,8 @@ fn phones_that_are_opened_in_turn_get_through_a_shared_link_with_little_waste() 
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-#[should_panic(expected = "open bug: crowd-shared-link-chokes")]
 fn so_do_phones_that_are_opened_together() {
-    open_phones(0).assert_in_time("open bug: crowd-shared-link-chokes");
+    open_phones(0).assert_in_time("together");
 }
 
 /// All are served before the link becomes thin. It needs 30 s for a new handshake of each, and they get twice that.
@@ -119,9 +121,8 @@ fn phones_that_are_served_need_little_of_a_shared_link() {
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
-#[should_panic(expected = "open bug: crowd-shared-link-outage-lasts")]
 fn they_are_in_time_again_a_minute_after_it_was_cut() {
-    cut_the_link(CUT_MS).assert_in_time("open bug: crowd-shared-link-outage-lasts");
+    cut_the_link(CUT_MS).assert_in_time("after a cut");
 }
 
 /// With a queue of half a second.
@@ -145,16 +146,12 @@ fn one_run_shows_the_alert(bytes_per_s: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "open bug: phone-once-starves-on-thin-uplink")]
 fn a_one_off_run_gets_its_alert_though_its_question_takes_ten_seconds() {
     assert!(one_run_shows_the_alert(100_000));
-    assert!(
-        one_run_shows_the_alert(8000),
-        "open bug: phone-once-starves-on-thin-uplink"
-    );
+    assert!(one_run_shows_the_alert(8000));
 }
 
-/// For the pages that are saved once her first has come. A question takes 5 s, as a city's does on 64 kbit/s.
+/// For the pages that are saved once she is back. A question takes 5 s, as a city's does on 64 kbit/s.
 fn longest_wait_after_missing_ms(pages: usize) -> u64 {
     read_encrypted();
     let mut world = with_pages(1, pages);
@@ -162,16 +159,116 @@ fn longest_wait_after_missing_ms(pages: usize) -> u64 {
     world.publish(45);
     let mut trial = behind_link(&world, 4000);
     trial.run(&world, back_ms..world.now_ms() + 60_000, 0);
-    trial.longest_wait_ms(&world, *trial.read_ms.values().min().unwrap()..u64::MAX)
+    trial.longest_wait_ms(&world, back_ms + 1..u64::MAX)
 }
 
 #[test]
-#[should_panic(expected = "open bug: phone-backlog-delays-new-alerts")]
 fn new_pages_do_not_wait_behind_a_backlog_on_a_thin_link() {
     assert!(longest_wait_after_missing_ms(10) <= PROMISED_MS);
     let wait_ms = longest_wait_after_missing_ms(700);
-    assert!(
-        wait_ms <= PROMISED_MS,
-        "open bug: phone-backlog-delays-new-alerts, {wait_ms} ms"
+    assert!(wait_ms <= PROMISED_MS, "{wait_ms} ms");
+}
+
+#[test]
+fn her_question_goes_once_over_a_link_that_it_fills() {
+    read_encrypted();
+    for (organizers, bytes_per_s) in [(1, 1000), (1, 4000), (3, 8000), (5, 16_000)] {
+        let world = with_pages(organizers, 20);
+        let mut trial = behind_link(&world, bytes_per_s);
+        trial.link.bytes_per_s = None;
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        let asks = trial.asks();
+        assert_eq!(asks.iter().filter(|it| it.has_bytes).count(), 1, "{asks:?}");
+    }
+}
+
+/// Her first front swallows her upload, and so many of the replicas that she tries next are silent.
+fn first_page_beside_a_liar_ms(seed: u64, ticks: bool, silent: usize, path: fn(&mut Trial)) -> u64 {
+    read_encrypted();
+    let world = with_pages(1, 10);
+    let mut faults = Vec::new();
+    loop {
+        let mut trial = Trial::with_trusted_clock(&world, seed);
+        path(&mut trial);
+        let mut honest = Trial::with_trusted_clock(&world, seed);
+        honest.run(&world, BEGINS_MS..BEGINS_MS + 3000, 0);
+        let liar = honest.link.dials[0].1;
+        trial.link.swallowers.insert(liar, ticks);
+        (faults.iter()).for_each(|it| trial.suffer(*it, Fault::Paused, 0..u64::MAX));
+        trial.run_to_the_last_page(&world);
+        trial.assert_has_all_once(&world);
+        if faults.len() == silent {
+            return trial.read_ms.values().min().unwrap() - BEGINS_MS;
+        }
+        let mut dialled = trial.link.dials.iter().map(|it| it.1);
+        faults.extend(dialled.find(|it| *it != liar && !faults.contains(it)));
+    }
+}
+
+#[test]
+fn a_front_that_swallows_her_upload_cannot_hold_her_even_beside_two_silent_replicas() {
+    for (seed, ticks) in seeds(4).flat_map(|it| [(it, false), (it, true)]) {
+        for silent in [0, 2] {
+            let wait_ms = first_page_beside_a_liar_ms(seed, ticks, silent, |_| {});
+            assert!(wait_ms <= PROMISED_MS, "{seed} {ticks} {silent}: {wait_ms}");
+        }
+    }
+}
+
+#[test]
+fn nor_can_it_behind_a_slow_proxy() {
+    // An honest front takes 6 s there.
+    let proxy = |it: &mut Trial| (it.link.proxy_ms, it.link.detour_ms) = (Some(2000), 500);
+    for (seed, ticks) in seeds(4).flat_map(|it| [(it, false), (it, true)]) {
+        let wait_ms = first_page_beside_a_liar_ms(seed, ticks, 0, proxy);
+        assert!(wait_ms <= 6000 + PROMISED_MS, "{seed} {ticks}: {wait_ms}");
+    }
+}
+
+#[test]
+fn a_phone_that_is_not_served_sends_little_beside_her_question() {
+    /// What a city's question and its handshake leave of 60 kB.
+    const SPARE_BYTES: u64 = 19_000;
+    read_encrypted();
+    let world = with_pages(1, 20);
+    let hung =
+        |it: &mut Trial| (0..6).for_each(|id| it.suffer(RelayId(id), Fault::Frozen, 0..u64::MAX));
+    let starved = |it: &mut Trial| it.link.uplink = Some(Uplink::new(300, 6000));
+    let troubles: [fn(&mut Trial); 2] = [hung, starved];
+    for (seed, trouble) in seeds(4).flat_map(|seed| troubles.map(|it| (seed, it))) {
+        let mut trial = Trial::with_trusted_clock(&world, seed);
+        trouble(&mut trial);
+        trial.run(&world, BEGINS_MS..BEGINS_MS + 60_000, 0);
+        assert!(trial.read_ms.is_empty());
+        let sent_bytes = trial.link.sent_bytes;
+        assert!(
+            sent_bytes <= ENTRY_BYTES + SPARE_BYTES,
+            "{seed}: {sent_bytes}"
+        );
+    }
+}
+
+#[test]
+fn her_alerts_come_in_time_while_she_uploads_a_new_question_after_a_join() {
+    read_encrypted();
+    let mut world = following(4);
+    let (folder, joins_ms) = (stored_phone(&world), BEGINS_MS + 40_000);
+    let mut trial = behind_link(&world, 5000);
+    let pair = world.pair_with(OrganizerId(4));
+    let join = move |it: &mut State| it.member.add_contact(OrganizerId(4), pair);
+    trial.acts.push((joins_ms, Box::new(join)));
+    while world.now_ms() < joins_ms + 40_000 {
+        world.send(ORDINARY);
+        world.publish(1);
+    }
+    run_stored(
+        &mut trial,
+        &world,
+        folder.path(),
+        BEGINS_MS..world.now_ms() + PROMISED_MS,
     );
+    assert_eq!(trial.asks().last().unwrap().slots, 8);
+    assert_eq!(trial.shown().len(), world.sent.len());
+    assert!(trial.longest_wait_ms(&world, joins_ms..u64::MAX) <= PROMISED_MS);
 }

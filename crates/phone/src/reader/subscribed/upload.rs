@@ -1,0 +1,78 @@
+//! A question on its way to a front, and whether to leave it for another.
+//!
+//! An upload that is late may have a bad front or a full link, and only in the first case is another any use. So she
+//! looks at a line to another replica. What that has lost against the quickest round trip is its lag, and a lag within
+//! [`PROMPT_MS`] shows room on her link. A line with more crawls.
+//! The front's word that the upload moves can make her stricter about that, and no more.
+
+use lantern_subscription::frames::SharingNumber;
+
+use super::patience::{HELD_MS, PATIENT_MS, PROMPT_MS};
+use crate::transport::Request;
+
+/// On a link that an upload fills, a handshake takes at least as long as so many of its bytes: it has
+/// its own, and each of its round trips waits behind a packet or two.
+const PROBE_BYTES: u64 = 8000;
+/// An upload is overdue once it would have crossed 1 Mbit/s.
+const BYTES_A_MS: u64 = 125;
+
+pub(super) struct Upload {
+    pub sharing: SharingNumber,
+    bytes: usize,
+    pub began_ms: u64,
+    /// How often the front has said that it moves.
+    moves: usize,
+    /// When it last did, or else when the upload began.
+    moved_ms: u64,
+    pub is_overdue: bool,
+}
+
+/// How long so many bytes of a question get before she looks elsewhere.
+pub(super) fn allowed_ms(bytes: usize) -> u64 {
+    bytes as u64 / BYTES_A_MS
+}
+
+impl Upload {
+    pub fn new(sharing: SharingNumber, bytes: usize, now_ms: u64) -> Self {
+        Self {
+            sharing,
+            bytes,
+            began_ms: now_ms,
+            moves: 0,
+            moved_ms: now_ms,
+            is_overdue: false,
+        }
+    }
+
+    /// Returns whether that can be true. An honest front says it once for each piece at most.
+    pub fn note_move(&mut self, now_ms: u64) -> bool {
+        let is_possible = self.moves < self.bytes / Request::PIECE_BYTES;
+        if is_possible {
+            (self.moves, self.moved_ms) = (self.moves + 1, now_ms);
+        }
+        is_possible
+    }
+
+    /// When she hangs up, whatever her link shows. The more has arrived, the more that would throw away.
+    pub fn hangs_ms(&self) -> u64 {
+        let is_half_done = 2 * self.moves * Request::PIECE_BYTES >= self.bytes;
+        self.moved_ms + if is_half_done { HELD_MS } else { PATIENT_MS }
+    }
+
+    /// From when she would leave it for a line that had this lag at that time, having `left` so many uploads in a row.
+    ///
+    /// To leave one that has not moved throws little away. One that moves has had less than all its bytes so
+    /// far, which bounds the rate of a link that it fills. If a second front is as slow, the link is to blame.
+    pub fn yields_ms(&self, (lag_ms, timed_ms): (u64, u64), left: usize) -> Option<u64> {
+        let wait_ms = match (self.moves, left) {
+            _ if !self.is_overdue => return None,
+            (0, 0) if lag_ms <= PROMPT_MS => 0,
+            (0, 0) => 4 * lag_ms,
+            (_, 0) if lag_ms <= PROMPT_MS => lag_ms * self.bytes as u64 / PROBE_BYTES,
+            // TCP may wait as long again, although the link has cleared.
+            _ if lag_ms <= PROMPT_MS && timed_ms > self.moved_ms + PATIENT_MS / 2 => 0,
+            _ => return None,
+        };
+        Some(self.began_ms + wait_ms)
+    }
+}
