@@ -1,11 +1,13 @@
-# Phones that are opened together choke a link that they share (open)
+# Phones that were opened together choked a link that they shared
 
 **Found by** a model that tested crowds, after [the whole city's first run](../the-whole-city.md) had shown it at full size.
 
-**How it shows.** 600 phones shared an uplink that could carry all their questions in 84 s. After 205 s it was still full, and 340 were served. Opened in turn, all were in time.
+**How it showed.** 600 phones shared an uplink that could carry all their questions in 84 s. After 205 s it was still full, and 340 were served. Opened in turn, all were in time.
 
-**Cause.** A phone gives an upload 2 to 4 s, and then begins another at a second front while the first still moves. She also keeps dialling, and the kernel goes on sending for sockets that she has closed.
+**Cause.** A phone gave an upload 2 to 4 s, and then began another at a second front while the first still moved. She also kept dialling, and the kernel went on sending for sockets that she had closed.
 
-**Why it is open.** Her attempts need a new design, in which she keeps one upload for as long as it moves. Asking by hash first is not enough.
+**Fix.** She has [one upload, and leaves it only for a line that shows room](../one-upload.md). Once her link has crawled she dials seldom.
 
-**Test.** `so_do_phones_that_are_opened_together`, an expected failure on [a simulated link](../going-back-to-her-pair.md#a-link-that-runs-out). The same phones pass when they are opened in turn.
+**Cost.** Two liars can hold an upload for minutes, if she meets one after the other.
+
+**Test.** `so_do_phones_that_are_opened_together`. `a_front_that_swallows_her_upload_cannot_hold_her_even_beside_two_silent_replicas` shows that one liar gains nothing.

@@ -12,12 +12,13 @@
 
 **Cost.** One more round trip before a long backlog. A browser sees only whole WebSocket messages, so it can overrate its link.
 
-## With encrypted reads (open)
+## With encrypted reads
 
-**How it shows.** After the same absence, new alerts were up to 15 s late on 128 kbit/s, and 53 s on 64.
+**How it showed.** After the same absence, new alerts were up to 15 s late on 128 kbit/s, and 53 s on 64.
 
-**Cause.** Pages that wait in her own link make her front look late. She leaves it, asks the next for the same pages, and often uploads her question again. In the simulation she asked 23 times in four minutes, and twice with no backlog.
+**Cause.** Her first fetch of 32 pages took 11 s on such a link, and new pages waited behind it. That made her front look late. She left it, asked the next for the same pages, and often uploaded her question again.
+A fetch also brings its oldest page first, so an alert that was saved during her upload came last.
 
-**Why it is open.** It needs the same new design as [the choked link](crowd-shared-link-chokes.md).
+**Fix.** A slow upload sets the size of her first fetch, which can be two pages. The newest pages get fetches of their own, which go first.
 
-**Test.** `new_pages_do_not_wait_behind_a_backlog_on_a_thin_link`, an expected failure. A new page waits 46 s, against 1.7 s with no backlog.
+**Test.** `new_pages_do_not_wait_behind_a_backlog_on_a_thin_link`. It now counts the pages that are saved while she uploads, too.

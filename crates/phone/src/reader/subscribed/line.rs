@@ -111,8 +111,9 @@ pub(super) struct Lines {
     pub holders: Option<Pair>,
     /// When each replica last crawled.
     crawled_ms: BTreeMap<RelayId, u64>,
-    /// Of lines, since a page last came on time.
+    /// Lines that have been given up since a page last came on time: after a sign of life, and with none.
     timeouts: usize,
+    unanswered: usize,
     /// Those that she has begun, and those that she has left since one arrived.
     uploads: usize,
     left_uploads: usize,
@@ -280,6 +281,7 @@ impl Lines {
             quickest_ms: u64::MAX,
             crawled_ms: BTreeMap::new(),
             timeouts: 0,
+            unanswered: 0,
             holders: None,
             uploads: 0,
             left_uploads: 0,
@@ -326,7 +328,8 @@ impl Lines {
             self.left_uploads += 1;
             reading.blame(id.source(), Trouble::Stale);
         }
-        self.uploads += 1;
+        // An outage that is over must not use up her probes.
+        (self.uploads, self.unanswered) = (self.uploads + 1, 0);
         self.report_upload(reading);
     }
 
@@ -409,7 +412,8 @@ impl Lines {
         };
         let lines = Vec::from_iter(self.open.values().filter(shows_no_room));
         let answered = lines.iter().filter(|it| it.answered.is_some()).count();
-        (answered <= MAY_BE_FAULTY && lines.len() + self.timeouts <= MAY_BE_FAULTY + 1)
+        (answered <= MAY_BE_FAULTY
+            && lines.len() + self.timeouts + self.unanswered <= MAY_BE_FAULTY + 1)
             || self.crawlers(reading) == 0
             || self.open.values().all(|it| it.connection.heard_ms == 0)
             || reading.clock.has_come(self.dialled_ms + HELD_MS)
@@ -711,7 +715,7 @@ impl Lines {
 
     pub fn saw_timely_page(&mut self) {
         self.redials.reset();
-        self.timeouts = 0;
+        (self.timeouts, self.unanswered) = (0, 0);
         self.crowd.leave();
         self.full.clear();
     }
@@ -731,7 +735,11 @@ impl Lines {
             let was_slow = line
                 .asked_ms
                 .is_some_and(|ms| reading.now_ms() > ms + PROMPT_MS);
-            self.timeouts += usize::from(has_timed_out || was_slow);
+            match line.connection.heard_ms {
+                _ if !has_timed_out && !was_slow => {}
+                0 => self.unanswered += 1,
+                _ => self.timeouts += 1,
+            }
             if line.connection.heard_ms > 0 && has_timed_out {
                 reading.order.note_silence(id.source());
             }

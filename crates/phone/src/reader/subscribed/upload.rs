@@ -2,8 +2,8 @@
 //!
 //! An upload that is late may have a bad front or a full link, and only in the first case is another any use. So she
 //! looks at a line to another replica. What that has lost against the quickest round trip is its lag, and a lag within
-//! [`PROMPT_MS`] shows room on her link. A line with more crawls.
-//! The front's word that the upload moves can make her stricter about that, and no more.
+//! [`PROMPT_MS`] shows room on her link. A line with more crawls. The front's word that the upload moves makes
+//! her stricter about that, but cannot hold her by itself.
 
 use lantern_subscription::frames::SharingNumber;
 
@@ -53,15 +53,14 @@ impl Upload {
         is_possible
     }
 
-    /// When she hangs up, whatever her link shows. The more has arrived, the more that would throw away.
+    /// When she hangs up, whatever her link shows. Most of it may have arrived behind one lost packet.
     pub fn hangs_ms(&self) -> u64 {
-        let is_half_done = 2 * self.moves * Request::PIECE_BYTES >= self.bytes;
-        self.moved_ms + if is_half_done { HELD_MS } else { PATIENT_MS }
+        self.moved_ms + HELD_MS
     }
 
     /// From when she would leave it for a line that had this lag at that time, having `left` so many uploads in a row.
     ///
-    /// To leave one that has not moved throws little away. One that moves has had less than all its bytes so
+    /// One that has not moved may have a dead front. One that moves has had less than all its bytes so
     /// far, which bounds the rate of a link that it fills. If a second front is as slow, the link is to blame.
     pub fn yields_ms(&self, (lag_ms, timed_ms): (u64, u64), left: usize) -> Option<u64> {
         let wait_ms = match (self.moves, left) {

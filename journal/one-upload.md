@@ -1,0 +1,41 @@
+# One upload, and how she tells a full link from a bad front
+
+Phones that shared a link [kept it full](bugs/crowd-shared-link-chokes.md), and on a thin link of her own a phone [never got her question through](bugs/phone-once-starves-on-thin-uplink.md). She took lateness for failure, and her answer to failure was more traffic.
+She cannot simply wait, since one liar must not hold her past 10 s, even beside two dead replicas.
+
+## The design
+
+| Question | Answer |
+| --- | --- |
+| Does the upload move? | Her front ticks for each 4,096 bytes of a slow one. No more ticks count than it has pieces |
+| Would another front be quicker? | She dials one. Its **lag** is what its handshake took beyond the quickest that she has timed, or beyond four of the quickest round trips |
+| When does she leave? | For a lag within 1.5 s, and once. If the upload moves, the lag must also be less than a link that it filled would have caused |
+| How many dials? | Once a line has crawled, three more, and then one a minute. A replica that has her question may always be tried, one at a time |
+| What is thrown away? | A socket that she leaves is reset, so the kernel sends no more of it |
+
+The rule for a moving upload needs no rate. It has not ended after a time *t*, so a link that it fills carries less than its size in *t*. A handshake on such a link takes as long as about 8 kB would.
+So a liar's hold ends by itself as *t* grows, on a slow path too, and an honest upload on a full link ends first.
+
+A sharing has one of five standings in place of three flags. Waits that no relay's promise fixes come from six constants in `patience.rs`.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Read the kernel's count of acknowledged bytes | Not built. Browsers and proxies hide it, it wakes no event loop, and it needs unsafe code for each system |
+| A new frame for progress | Not built. Phones of 0.8.0 would take it for a lie, and they accept a tick at any time |
+| Judge a probe by one round trip | Not built. A full queue lets small packets through, so most probes would show room |
+| Keep the upload, with no limit on dials | In the simulation 41 of 60 phones were still late, after 28 dials each |
+| Three more dials, and then one in 30 s, while two lines crawl | 34 were late. The evidence lapsed whenever a line closed, and she began again |
+| Count only handshakes that she gave up herself | Relays end a slow one first, so 600 real phones still made 100 dials a second |
+| Leave twice if the upload has not moved | With relays that sent no ticks, 128 kbit/s took 24 s where it now takes 12 |
+| Hang up after 30 s without a tick, unless half has arrived | 417 of 600 were served after 136 s, against 598 with 60 s |
+
+## What we guessed wrong
+
+- **That an upload with no tick has cost little.** On the full link each had passed about 20 kB, all behind one packet that kept being lost.
+- **That her old line was useless after a cut.** The relay's next retransmission revives it, with no handshake. She used to close it after 10 s.
+- **That uploads were only about getting in.** Once in, she asked for her backlog, found it late, and took her question to a second pair. On a full link she now stays.
+- **That a small first fetch was harmless.** Four pages were too few to time, so her fetches never grew, and that made the backlog late too.
+
+RESULTS
