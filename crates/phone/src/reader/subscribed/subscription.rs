@@ -200,7 +200,7 @@ impl Subscription {
         }
         let mut holders = question.home.pair().into_iter().flatten();
         let has_hope = self.attempts.iter().any(|it| !it.is_counted())
-            || holders.any(|it| it != front && lines.hears(front, it));
+            || holders.any(|it| !question.is_called_by(it) && lines.hears(front, it));
         let is_late = self.attempts.iter().any(|it| it.standing == Standing::Late);
         has_hope && lines.crawls(reading, front) || is_late && !self.lacks_pages(relays)
     }
