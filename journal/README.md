@@ -196,6 +196,7 @@ These ten explain today's design, in the order in which to read them.
 | [The phone's side of encrypted reads](auditing-encrypted-reads.md) | 0.8.0 | Stands |
 | [Keeping questions on disk](questions-on-disk.md) | 0.8.0 | Stands |
 | [Going back to the pair that holds her question](going-back-to-her-pair.md) | 0.9.0 | Stands |
+| [One upload, and how she tells a full link from a bad front](one-upload.md) | 0.9.0 | Stands |
 | [Why a crowd's backlogs follow a circular scan, and not trains](encrypted-backlogs.md) | 0.8.0 | Stands |
 
 ### Subscriptions and light reads

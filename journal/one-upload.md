@@ -37,5 +37,3 @@ A sharing has one of five standings in place of three flags. Waits that no relay
 - **That her old line was useless after a cut.** The relay's next retransmission revives it, with no handshake. She used to close it after 10 s.
 - **That uploads were only about getting in.** Once in, she asked for her backlog, found it late, and took her question to a second pair. On a full link she now stays.
 - **That a small first fetch was harmless.** Four pages were too few to time, so her fetches never grew, and that made the backlog late too.
-
-RESULTS
