@@ -6,6 +6,8 @@
 
 **Fix.** A number stays text if it is long enough to be whole without its last group. That is ten digits with a dialling code, nine with a leading zero, and otherwise eight. Ten countries whose numbers have twelve digits are excepted at that length. A library of every country's lengths would have been most of the app's size.
 
-**Cost.** Some long numbers in short groups can no longer be tapped, such as `0532 123 45 67`. A number that is shorter than those lengths, as in a few small countries, can still take a following pair.
+That first left `+49 170 123 45 67` and `0532 123 45 67` as text, which a model that tested the fix pointed out. Germany's mobiles now count among the numbers of twelve digits. A number that ends in groups of three, two and two is also dialled where its sentence ends, since no word follows for the last pair to count.
 
-**Test.** "a number that is written in pairs does not take the next word's digits".
+**Cost.** Some long numbers in short groups cannot be tapped in the middle of a sentence. `0532 123 45 67` is one, since `0532 123 45` is a whole Swedish number. A number that is shorter than those lengths, as in a few small countries, can still take a following pair.
+
+**Tests.** "a number that is written in pairs does not take the next word's digits", and the one after it.

@@ -130,3 +130,16 @@ test("a number that is written in pairs does not take the next word's digits", (
     ["+33 1 99 00 12 34 ou +90 532 123 45 67", "tel:+33199001234", "tel:+905321234567"],
     ["+44 (0)7700 900 123", "tel:+447700900123"],
   ]));
+
+test("a long number that ends in pairs is dialled if its country or its sentence shows that it is whole", () =>
+  check([
+    ["Ruf +49 170 123 45 67 an", "tel:+491701234567"],
+    ["+49 (0)170 123 45 67", "tel:+491701234567"],
+    ["0532 123 45 67", "tel:05321234567"],
+    ["Tel: 0532 123 45 67.\nYa da 0212 123 45 67!", "tel:05321234567", "tel:02121234567"],
+    ["+49 170 123 45 67 10 Minuten vorher"],
+    ["+49 30 123 45 67 10 Minuten vorher"],
+    ["Ring 0532 123 45 10 minuter innan, eller 0532 123 45 10. maj"],
+    ["Ring 0532 123 45 10, 11 eller 12 maj"],
+    ["0532 123 45 67 10"],
+  ]));

@@ -20,8 +20,10 @@ const DIGITS_BEFORE = /\d[\d\s()/\p{Cf}-]*$/u;
 const DIGITS_AFTER = /^[\d\s()/\p{Cf}-]*\d/u;
 const COUNTRY_BEFORE = /\+\d{1,3}[\s)/\p{Cf}-]+$/u;
 const MOST_DIGITS = 15;
-/** Countries whose numbers have twelve digits with the dialling code, and may end in a short group. */
-const OF_TWELVE = /^\(?\+(44|90|212|213|221|237|375|380|994|998)/;
+/** Countries, and Germany's mobiles, whose numbers have twelve digits with the dialling code. */
+const OF_TWELVE = /^(44|491[5-7]|90|212|213|221|237|375|380|994|998)/;
+/** A full stop after a figure may make it a date, as in "10. Mai", so that must end the line too. */
+const SENTENCE_ENDS = /^([!?]|\)?\.? *(\r?\n|$))/;
 const CALL = /\b(call|dial|ring|text|phone|tel|llam[ae]r?|marque)( us)?( at| on| al?)?[.:]? $/i;
 /** As in "020 7946 0018 24 hours a day". */
 const OPENING_HOURS = /^ (24 ?h|24\/7|7 d[aí]|\d\d? ?[ap]\.?m\b)/i;
@@ -71,13 +73,16 @@ function mayBeAPiece(text, before, after) {
 }
 
 /** Whether it could be a whole number without its last group, which may then be the sentence's next word.
- * @param {string} text */
-function mayHaveRunOn(text) {
-  const digits = digitsIn(text.replace("(0)", ""));
+ * @param {string} text @param {string} after */
+function mayHaveRunOn(text, after) {
+  const digits = text.replace(/\(0\)|\D/g, "");
+  const hasCountry = /^\(?\+/.test(text);
   const last = / \d+$/.exec(text);
-  if (!last || (OF_TWELVE.test(text) && digits === 12)) return false;
-  const shortest = /^\(?\+/.test(text) ? 10 : /^\(?0/.test(text) ? 9 : 8;
-  return digits - digitsIn(last[0]) >= shortest;
+  if (!last || (hasCountry && OF_TWELVE.test(digits) && digits.length === 12)) return false;
+  // Many countries write seven digits so. With no word after it, the last pair has nothing else to count.
+  if (/ \d{3} \d\d \d\d$/.test(text) && SENTENCE_ENDS.test(after)) return false;
+  const shortest = hasCountry ? 10 : /^\(?0/.test(text) ? 9 : 8;
+  return digits.length - digitsIn(last[0]) >= shortest;
 }
 
 /** Whether its digits can only be a telephone number. @param {string} text @param {string} before */
@@ -99,9 +104,10 @@ function number(found, before, after) {
   }
   const last = / \d\d?$/.exec(found);
   const text = last && OPENING_HOURS.test(last[0] + after) ? found.slice(0, last.index) : found;
+  const rest = found.slice(text.length) + after;
   // A short group after a long one may be the number's end, or the sentence's next word.
-  if (/\d{3} \d\d?$|\d\d \d$/.test(text) || mayHaveRunOn(text)) return undefined;
-  if (mayBeAPiece(text, before, found.slice(text.length) + after)) return undefined;
+  if (/\d{3} \d\d?$|\d\d \d$/.test(text) || mayHaveRunOn(text, rest)) return undefined;
+  if (mayBeAPiece(text, before, rest)) return undefined;
   const isDate = /^\d\d?([.-])\d\d?\1\d{4}|^\d{4}-\d\d-\d\d/.test(text);
   const isAmount = /^\d{1,3}(\.\d{3})+$| 000$/.test(text);
   return isNumber(text, before) && !isDate && !isAmount ? dialled(text) : undefined;
