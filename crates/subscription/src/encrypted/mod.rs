@@ -21,7 +21,7 @@ mod voucher;
 pub use basis::Basis;
 pub use cost::{Cost, PAGES_AN_AUDIT};
 pub use lantern_encrypted_read::{Answers, Prepared};
-pub use question::{Asked, Question, QuestionId, SLOT_COUNTS};
+pub use question::{Asked, CHECKSUM_BYTES, Question, QuestionId, SLOT_COUNTS};
 pub use run::Run;
 pub use sample::Sample;
 pub use secrets::{Ciphertext, Columns, Secrets, ask};

@@ -9,6 +9,9 @@ use super::Basis;
 /// The slots that a question can have. Relays see their number, so it goes up in coarse steps.
 pub const SLOT_COUNTS: [usize; 4] = [2, 4, 8, 16];
 
+/// Those that end [`Question::to_stored`].
+pub const CHECKSUM_BYTES: usize = 4;
+
 /// A question's hash, by which relays keep it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QuestionId(pub [u8; 32]);
@@ -67,7 +70,7 @@ impl Question {
 
     /// `None` if what was stored is damaged, or is another question's or another basis's.
     ///
-    /// The checksum spares it the hash, which decides if there is no good one.
+    /// The checksum spares it the hash. A store may drop that, and then the hash decides.
     pub fn from_stored(basis: &Basis, id: QuestionId, stored: &[u8]) -> Option<Self> {
         match stored.split_last_chunk()? {
             (bytes, sum) if *sum == checksum(basis, id, bytes) => Self::decode_as(basis, id, bytes),
@@ -111,7 +114,7 @@ impl Question {
 }
 
 /// It covers what the hash does, so that a file serves only the bucket and layout that it was hashed for.
-fn checksum(basis: &Basis, id: QuestionId, bytes: &[u8]) -> [u8; 4] {
+fn checksum(basis: &Basis, id: QuestionId, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut sum = crc32fast::Hasher::new();
     for it in [
         &basis.bucket.0.to_be_bytes(),

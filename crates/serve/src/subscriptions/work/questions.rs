@@ -1,4 +1,5 @@
-//! Encrypted reads' questions on disk: one file for each, named by its hash, with the phone's bytes and a checksum.
+//! Encrypted reads' questions on disk: one file for each, named by its hash, with the bytes that the phone sent.
+//! Their checksum is an attribute of the file, where the file system has those.
 //!
 //! A phone can send hers again, so nothing is synced, and any file may go. The partner checks what it
 //! reads. One thread of low priority writes and deletes, and gives the room back when the disk fills.
@@ -18,7 +19,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use lantern_feed::Network;
 use lantern_front::{Again, QuestionStore};
-use lantern_subscription::encrypted::QuestionId;
+use lantern_subscription::encrypted::{CHECKSUM_BYTES, QuestionId};
 use lantern_subscription::partner_frames::MAX_FRAME_BYTES;
 use parking_lot::Mutex;
 
@@ -34,6 +35,8 @@ const UNWRITTEN_BYTES: usize = 128 << 20;
 /// They take about 100 bytes each. A city's relay has a third as many.
 const MOST_WAITING: usize = 250_000;
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
+#[cfg(target_os = "linux")]
+const CHECKSUM: &str = "user.lantern.checksum";
 /// Networks count in so many groups, so that what is remembered of a question says little of an address.
 const GROUPS: usize = 256;
 /// Other fronts do not say whose questions they pass on. Those count as one more group.
@@ -145,7 +148,11 @@ impl QuestionStore for Questions {
 
     fn get(&self, id: QuestionId) -> Option<Bytes> {
         let unwritten = self.shelf.unwritten.lock().0.get(&id).cloned();
-        unwritten.or_else(|| self.shelf.read(id).ok())
+        unwritten.or_else(|| {
+            let (mut bytes, checksum) = self.shelf.read(id).ok()?;
+            bytes.extend(checksum.into_iter().flatten());
+            Some(bytes.into())
+        })
     }
 }
 
@@ -154,12 +161,19 @@ impl Shelf {
         self.folder.join(hex::encode(id.0))
     }
 
-    fn read(&self, id: QuestionId) -> io::Result<Bytes> {
-        let mut file = File::open(self.path(id))?;
-        let length = file.metadata()?.len().min(MAX_FRAME_BYTES as u64);
-        let mut bytes = vec![0; length as usize];
-        file.read_exact(&mut bytes)?;
-        Ok(bytes.into())
+    fn read(&self, id: QuestionId) -> io::Result<(Vec<u8>, Option<[u8; CHECKSUM_BYTES]>)> {
+        let file = File::open(self.path(id))?;
+        let length = file.metadata()?.len().min(MAX_FRAME_BYTES as u64) as usize;
+        let mut bytes = vec![0; length + CHECKSUM_BYTES];
+        bytes.truncate(length);
+        (&file).read_exact(&mut bytes)?;
+        #[cfg(target_os = "linux")]
+        if let mut checksum = [0; CHECKSUM_BYTES]
+            && rustix::fs::fgetxattr(&file, CHECKSUM, &mut checksum) == Ok(CHECKSUM_BYTES)
+        {
+            return Ok((bytes, Some(checksum)));
+        }
+        Ok((bytes, None))
     }
 
     fn write(&self, id: QuestionId, bytes: &[u8]) -> io::Result<()> {
@@ -228,19 +242,33 @@ impl Keeper {
     fn take(&mut self, (id, group, again): Arrival, now: SystemTime) {
         self.shelf.waiting.fetch_sub(1, Relaxed);
         if let Some(again) = again {
-            again().inspect(|bytes| self.keep((id, group), bytes, now));
+            again().inspect(|bytes| self.store((id, group), bytes, now));
             return;
         }
         let bytes = self.shelf.unwritten.lock().0[&id].clone();
-        self.keep((id, group), &bytes, now);
+        self.store((id, group), &bytes, now);
         let (unwritten, total) = &mut *self.shelf.unwritten.lock();
         unwritten.remove(&id);
         *total -= bytes.len();
     }
 
+    fn store(&mut self, (id, group): (QuestionId, usize), stored: &[u8], now: SystemTime) {
+        if let Some((bytes, _checksum)) = stored.split_last_chunk::<CHECKSUM_BYTES>() {
+            self.keep((id, group), bytes, now);
+            #[cfg(target_os = "linux")]
+            rustix::fs::setxattr(
+                self.shelf.path(id),
+                CHECKSUM,
+                _checksum,
+                rustix::fs::XattrFlags::empty(),
+            )
+            .ok();
+        }
+    }
+
     fn keep(&mut self, (id, group): (QuestionId, usize), bytes: &[u8], now: SystemTime) {
         let is_kept =
-            self.files.contains_key(&id) && self.shelf.read(id).is_ok_and(|it| it == bytes);
+            self.files.contains_key(&id) && self.shelf.read(id).is_ok_and(|it| it.0 == bytes);
         if !self.make_room(if is_kept { 0 } else { bytes.len() as u64 }, now) || is_kept {
             return;
         }
@@ -363,7 +391,10 @@ mod tests {
         let mut keeper = keeper(&folder, 1000);
         let (questions, arrived) = unattended(&keeper);
         for nth in 0..100 {
-            let (id, bytes) = (QuestionId([nth; 32]), Bytes::from(vec![nth; 100]));
+            let (id, bytes) = (
+                QuestionId([nth; 32]),
+                Bytes::from(vec![nth; 100 + CHECKSUM_BYTES]),
+            );
             match nth {
                 0..3 => questions.note_upload(id, Network(nth.into())),
                 3..50 => questions.note_upload(id, Network(99)),
@@ -395,8 +426,25 @@ mod tests {
         fs::write(keeper.shelf.path(id), [1; 40]).unwrap();
         keeper.keep((id, 0), &[1; 100], now + HOUR);
         keeper.make_room(0, now + LIFE);
-        assert_eq!(keeper.shelf.read(id).unwrap(), [1; 100][..]);
+        assert_eq!(keeper.shelf.read(id).unwrap().0, [1; 100]);
         assert_eq!(keeper.bytes, 100);
+    }
+
+    #[test]
+    fn a_file_has_only_the_phones_bytes_and_gives_no_wrong_checksum() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut keeper, id) = (keeper(&folder, 1000), QuestionId([1; 32]));
+        let (questions, arrived) = unattended(&keeper);
+        questions.put(id, "question1234".into(), Box::new(|| None));
+        keeper.take(arrived.recv().unwrap(), SystemTime::now());
+        assert_eq!(fs::read(keeper.shelf.path(id)).unwrap(), b"question");
+        let has_attributes = keeper.shelf.read(id).unwrap().1.is_some();
+        let expected = ["question", "question1234"][usize::from(has_attributes)];
+        assert_eq!(questions.get(id).unwrap(), expected);
+
+        fs::remove_file(keeper.shelf.path(id)).unwrap();
+        fs::write(keeper.shelf.path(id), "question").unwrap();
+        assert_eq!(questions.get(id).unwrap(), "question");
     }
 
     #[test]
