@@ -6,8 +6,10 @@ use lantern_protocol::{Budget, Settings, sizing};
 use crate::check::Options;
 
 const USUAL_ROUND_MS: u32 = 2_000;
-/// With fewer, a page is smaller than an encrypted answer, and phones would read it whole.
+/// With fewer, a page is smaller than an encrypted answer of two slots, and phones would read it whole.
 const ENCRYPTED_CHANNELS: u16 = 13;
+/// More than each further slot adds to an answer.
+const CHANNELS_A_SLOT: u16 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Shape {
@@ -40,7 +42,8 @@ impl Shape {
         let mut lanes = vec![each; self.organizers];
         // The last organizer has no agent: the checker may play her itself.
         let least = if options.encrypts() {
-            ENCRYPTED_CHANNELS
+            let slots = (self.organizers as u16 + 1).next_power_of_two();
+            ENCRYPTED_CHANNELS + CHANNELS_A_SLOT * slots.saturating_sub(2)
         } else {
             0
         };
