@@ -10,4 +10,6 @@
 
 **Cost.** Relays can tell from her whole reads that she has more than a few organizers, as [her slots showed already](front-counts-organizers.md).
 
+**What it broke.** The phones of `lantern check` follow up to five organizers, and its pages were sized for two. It now adds channels for the others.
+
 **Test.** `a_member_of_nine_organizers_takes_no_more_data_than_her_word_covers`.
