@@ -92,6 +92,28 @@ async fn datagrams_carry_messages_both_ways() {
 }
 
 #[tokio::test]
+async fn a_message_that_may_wait_goes_with_the_next_or_at_its_time_and_not_with_an_acknowledgement()
+{
+    let (mut near, mut far) = Relay::start(true).0.link().await;
+    settle(&mut near, &mut far).await;
+    let (order, hour) = (Order::Within(0), Duration::from_secs(3600));
+    near.sender.push(order, encode(&1u8));
+    near.sender.push_within(hour, order, encode(&2u8));
+    assert_eq!(far.receiver.receive::<u8>().await.unwrap(), 1);
+    far.sender.push(order, encode(&9u8));
+    assert_eq!(near.receiver.receive::<u8>().await.unwrap(), 9);
+    let early = timeout(Duration::from_millis(100), far.receiver.receive::<u8>());
+    early.await.unwrap_err();
+
+    near.sender.push(order, encode(&3u8));
+    (near.sender).push_within(Duration::from_millis(30), order, encode(&4u8));
+    far.sender.push(order, encode(&9u8));
+    for number in 2..=4 {
+        assert_eq!(far.receiver.receive::<u8>().await.unwrap(), number);
+    }
+}
+
+#[tokio::test]
 async fn a_shortcut_that_refuses_some_messages_keeps_their_order() {
     let (mut near, mut far) = Relay::start(true).0.link().await;
     settle(&mut near, &mut far).await;

@@ -31,9 +31,9 @@ impl Peers {
     pub fn send(&self, to: RelayId, call: &Call) {
         if let Some(sender) = self.sender(to) {
             match call.leeway_ms() {
-                0 => sender.push(call.order(), encode(call)),
+                0 => _ = sender.push(call.order(), encode(call)),
                 ms => sender.push_within(Duration::from_millis(ms), call.order(), encode(call)),
-            };
+            }
         }
     }
 

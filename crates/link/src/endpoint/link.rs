@@ -149,10 +149,9 @@ impl Sender {
         self.update(|entry, now| entry.session.push(now, Room::Live, order, message)) == Some(true)
     }
 
-    /// The same, but the message may wait so long for another to share its packet.
-    pub fn push_within(&self, wait: Duration, order: Order, message: Bytes) -> bool {
-        let push = |entry: &mut Entry, now| entry.session.push(now, Room::Live, order, message);
-        self.endpoint.links.update_within((&self.key, wait), push) == Some(true)
+    /// The same, but the message may wait so long for another to share its packet, and may then be dropped.
+    pub fn push_within(&self, wait: Duration, order: Order, message: Bytes) {
+        (self.endpoint.links).gather((&self.key, wait), order, message);
     }
 
     /// For a backlog that must not be dropped: waits for room, and takes none of `push`'s. `false` if

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
 use futures_util::future::OptionFuture;
 use lantern_protocol::{PublicKey, Stretch};
@@ -21,7 +22,8 @@ use super::backlog::{Backlog, LINKS_PER_TURN, MOST_WAITING, Waits};
 use super::socket::{Held, Socket};
 use crate::Credentials;
 use crate::session::{
-    Arrival, Delivery, Fault, LinkId, Outlet, Port, Route, Session, Side, TcpFrame, Traffic, Uplink,
+    Arrival, Delivery, Fault, LinkId, Order, Outlet, Port, Room, Route, Session, Side, TcpFrame,
+    Traffic, Uplink,
 };
 
 /// Unread datagrams may hold the acknowledgements that a timer waits for, so they go first. A flood
@@ -31,6 +33,8 @@ const READ_AHEAD: Duration = Duration::from_millis(100);
 const READS_PER_TURN: usize = 32;
 /// A wake this far off is not put back, since it will nearly always be replaced before it comes.
 const FAR_WAKE: Duration = Duration::from_millis(750);
+/// Messages that may wait for company at once.
+const MOST_GATHERED: usize = 64;
 
 /// Told of the bytes that an endpoint sends, headers included. It must not block or use the endpoint.
 pub type Meter = Arc<dyn Fn(usize) + Send + Sync>;
@@ -97,13 +101,22 @@ pub struct Entry {
     waiting: Vec<Arrival>,
     /// It has a place there, for those or for a timer.
     is_queued: bool,
-    /// When messages that were left to wait for company must go.
+    /// Messages that wait for company. The session would send them as soon as an acknowledgement came.
+    gathered: Vec<(Order, Bytes)>,
+    /// When those must go.
     gathers_until: Option<Instant>,
     wake: Option<Instant>,
     key: Arc<Key>,
 }
 
 impl Entry {
+    fn release_gathered(&mut self, now: Instant) {
+        self.gathers_until = None;
+        for (order, message) in self.gathered.drain(..) {
+            self.session.push(now, Room::Live, order, message);
+        }
+    }
+
     /// Whatever else happens to the link comes after its datagrams, as if they had not waited.
     /// Returns whether there were any.
     fn catch_up(&mut self, port: Option<&mut Port>, now: Instant) -> bool {
@@ -173,6 +186,7 @@ impl Links {
             is_awaited: false,
             waiting: Vec::new(),
             is_queued: false,
+            gathered: Vec::new(),
             gathers_until: None,
             wake: None,
             key: key.clone(),
@@ -206,19 +220,21 @@ impl Links {
 
     /// Changes a link, and sends whatever follows from that on the calling thread.
     pub fn update<T>(&self, key: &Key, change: impl FnOnce(&mut Entry, Instant) -> T) -> Option<T> {
-        self.change(key, |entry, _, now| (change(entry, now), true))
+        self.change(key, |entry, _, now| {
+            entry.release_gathered(now);
+            (change(entry, now), true)
+        })
     }
 
-    /// The same, but what follows goes with the link's next packet, or else after `wait`.
-    pub fn update_within<T>(
-        &self,
-        (key, wait): (&Key, Duration),
-        change: impl FnOnce(&mut Entry, Instant) -> T,
-    ) -> Option<T> {
+    /// The message goes with the link's next [`Self::update`], or else after `wait`.
+    pub fn gather(&self, (key, wait): (&Key, Duration), order: Order, message: Bytes) {
         self.change(key, |entry, _, now| {
-            entry.gathers_until = entry.gathers_until.into_iter().chain([now + wait]).min();
-            (change(entry, now), false)
-        })
+            entry.gathered.push((order, message));
+            let is_full = entry.gathered.len() >= MOST_GATHERED;
+            let until = if is_full { now } else { now + wait };
+            entry.gathers_until = entry.gathers_until.into_iter().chain([until]).min();
+            ((), is_full)
+        });
     }
 
     pub fn set_stretch(&self, stretch: Stretch) {
@@ -290,7 +306,9 @@ impl Links {
 
     fn flush(&self, entry: &mut Entry, shared: &mut Shared, now: Instant) {
         entry.catch_up(shared.port.as_mut(), now);
-        entry.gathers_until = None;
+        if entry.gathers_until.is_some_and(|until| until <= now) {
+            entry.release_gathered(now);
+        }
         let session = &mut entry.session;
         session.set_stretch(shared.stretch);
         let wake = self.pause_after(now).or_else(|| {
@@ -299,6 +317,7 @@ impl Links {
             });
             session.next_wake(now)
         });
+        let wake = wake.into_iter().chain(entry.gathers_until).min();
         let will_do = |old| old > now + FAR_WAKE && Some(old) < wake;
         if !entry.wake.is_some_and(will_do) {
             shared.set_wake(entry, wake);
