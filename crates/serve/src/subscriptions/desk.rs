@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use lantern_front::{
@@ -102,8 +103,15 @@ impl Desk {
     /// Gives the front an input, and sends what follows from it.
     pub fn front<T>(&self, input: impl FnOnce(&mut Side<Front>, &Moment) -> T) -> T {
         let mut side = self.front.lock();
-        let result = input(&mut side, &self.moment());
-        let side = &mut *side;
+        let now = self.moment();
+        let result = input(&mut side, &now);
+        let (side, mut last_end) = (&mut *side, None);
+        // A batch's answers are all for one bucket.
+        let mut end_of = |bucket| {
+            last_end.take_if(|(it, _)| *it != bucket);
+            let end = || (bucket, now.pages(bucket).map_or(0, |it| it.end));
+            last_end.get_or_insert_with(end).1
+        };
         let outputs = side.poll().into_iter().filter_map(|output| {
             Some(match output {
                 Output::LetIn(caller) => {
@@ -120,12 +128,23 @@ impl Desk {
                     (Rank::Backlog, side.phones.get(&phone)?, encode(&replies))
                 }
                 Output::Phone(phone, replies) => {
-                    let may_pass = matches!(replies[..], [Reply::Keys { .. } | Reply::Time { .. }]);
-                    (
-                        if may_pass { Rank::Small } else { Rank::New },
-                        side.phones.get(&phone)?,
-                        encode(&replies),
-                    )
+                    let outbox = side.phones.get(&phone)?;
+                    let rank = match &replies[..] {
+                        [Reply::Keys { .. } | Reply::Time { .. }] => Rank::Small,
+                        [Reply::Following { from, held, .. }]
+                            if !outbox.has_uploaded.swap(false, Relaxed)
+                                && *from < held.pages.end =>
+                        {
+                            Rank::Leading
+                        }
+                        [.., Reply::Vouched(it)]
+                            if it.span.numbers().end < end_of(it.span.bucket) =>
+                        {
+                            Rank::Leading
+                        }
+                        _ => Rank::New,
+                    };
+                    (rank, outbox, encode(&replies))
                 }
             })
         });

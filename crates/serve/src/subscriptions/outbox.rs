@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, Waker, ready};
 
 use lantern_feed::Network;
@@ -30,6 +31,8 @@ pub(super) type Sink = Pin<Box<dyn AsyncWrite + Send>>;
 
 pub(super) struct Outbox {
     pub peer: Peer,
+    /// She has sent a question, and takes it to be on its way until she has her `Following`.
+    pub has_uploaded: AtomicBool,
     unwritten: Mutex<Unwritten>,
 }
 
@@ -69,6 +72,7 @@ impl Outbox {
         };
         Self {
             peer,
+            has_uploaded: AtomicBool::new(false),
             unwritten: Mutex::new(Unwritten {
                 most_bytes,
                 ..Unwritten::default()

@@ -28,13 +28,17 @@ const MOST_BEHIND_US: f64 = 1_000_000.0;
 /// Each byte of backlog makes way for at most this many of whole readers' new pages. So a crowd of
 /// feeds cannot stop it either.
 const YIELD_PER_BYTE: f64 = 3.0;
+/// How long a leading frame waits for the one that ends its write.
+const LEADING_WAIT_US: u64 = 400_000;
 
-/// One peer's frames of one rank keep their order. The first two ranks go before all of a later one, and the
+/// One peer's frames of one rank keep their order. `Small` and `New` go before all of a later rank, and the
 /// last two share what is left.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Rank {
     Small,
     New,
+    /// One of those after which a published page is about to follow. A newcomer's first frames so share a write.
+    Leading,
     /// Returning phones' questions, on their way to partners.
     Question,
     Backlog,
@@ -49,7 +53,7 @@ pub(super) struct Pacer {
 
 #[derive(Default)]
 struct State {
-    /// The first two ranks.
+    /// `Small`, and `New` with `Leading`.
     urgent: [VecDeque<Waiting>; 2],
     spare: Spare,
     /// To phones, and to replicas.
@@ -70,6 +74,10 @@ struct Link {
     yields_us: f64,
 }
 
+/// The outboxes that were given a leading frame, each with the time by which it must go.
+#[derive(Default)]
+struct Writes(VecDeque<(u64, Arc<Outbox>)>);
+
 type Waiting = (Rank, Arc<Outbox>, Vec<u8>);
 
 impl Pacer {
@@ -83,9 +91,10 @@ impl Pacer {
             }
             let state = state.get_or_insert_with(|| self.state.lock());
             let waiting = (rank, outbox.clone(), bytes);
-            match state.urgent.get_mut(rank as usize) {
-                Some(queue) => queue.push_back(waiting),
-                None => state.spare.push(waiting),
+            match rank {
+                Rank::Small => state.urgent[0].push_back(waiting),
+                Rank::New | Rank::Leading => state.urgent[1].push_back(waiting),
+                Rank::Question | Rank::Backlog => state.spare.push(waiting),
             }
         }
         if state.is_some() {
@@ -117,11 +126,13 @@ impl Pacer {
     /// Blocks until it is stopped.
     pub fn run(&self, shared: &Shared) {
         let (mut link, mut newest_bytes) = (Link::default(), 0);
+        let mut writes = Writes::default();
         while !self.has_stopped() {
             let is_idle = |it: &mut State| it.is_empty() && !it.has_stopped;
             let mut state = self.state.lock();
             if is_idle(&mut state) {
-                self.has_frames.wait_while(&mut state, is_idle);
+                let wait = writes.wait(shared.uplink.now_us());
+                self.has_frames.wait_while_for(&mut state, is_idle, wait);
                 // What the mesh sent meanwhile has gone.
                 shared.uplink.make_way_for_subscriptions(0);
                 newest_bytes = shared.uplink.newest_bytes();
@@ -133,17 +144,38 @@ impl Pacer {
             let now_us = shared.uplink.now_us() as f64;
             let byte_us = (shared.uplink_kbit())
                 .map_or(0.0, |kbit| 8000.0 / (UPLINK_PART * kbit.max(1) as f64));
-            let (mut due, wire_bytes) = link.take(&mut self.state.lock(), now_us, byte_us);
+            let (due, wire_bytes) = link.take(&mut self.state.lock(), now_us, byte_us);
             let mesh_bytes = shared.uplink.make_way_for_subscriptions(wire_bytes);
             let before = std::mem::replace(&mut newest_bytes, shared.uplink.newest_bytes());
             link.make_way(mesh_bytes, (newest_bytes - before) as usize);
             self.has_room.notify_all();
-            // All of a peer's frames share a write.
-            for (rank, outbox, bytes) in &mut due {
-                outbox.push(std::mem::take(bytes), *rank >= Rank::Question);
-            }
-            due.into_iter().for_each(|(_, outbox, _)| outbox.send());
+            writes.hand_over(due, now_us as u64);
         }
+    }
+}
+
+impl Writes {
+    /// All of a peer's frames share a write.
+    fn hand_over(&mut self, mut due: Vec<Waiting>, now_us: u64) {
+        for (rank, outbox, bytes) in &mut due {
+            outbox.push(std::mem::take(bytes), *rank >= Rank::Question);
+        }
+        for (rank, outbox, _) in due {
+            match rank {
+                Rank::Leading => self.0.push_back((now_us + LEADING_WAIT_US, outbox)),
+                _ => outbox.send(),
+            }
+        }
+        while let Some((_, outbox)) = self.0.pop_front_if(|it| it.0 <= now_us) {
+            outbox.send();
+        }
+    }
+
+    /// Until the next is due.
+    fn wait(&self, now_us: u64) -> Duration {
+        (self.0.front()).map_or(Duration::MAX, |it| {
+            Duration::from_micros(it.0.saturating_sub(now_us))
+        })
     }
 }
 

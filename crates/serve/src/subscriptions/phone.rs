@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -126,20 +127,20 @@ async fn listen(
                 desk.gates.gather(&mut gathered).await;
             }
             desk.gates.pass(network, cost).await;
-            if let (
+            let uploaded = match &request {
                 Request::Ask {
-                    question,
-                    bytes: Some(_),
-                    ..
-                },
-                Some(store),
-            ) = (&request, desk.questions.get())
-            {
-                store.note_upload(*question, network);
+                    question, bytes, ..
+                } => bytes.as_ref().map(|_| *question),
+                _ => None,
+            };
+            if let Some((question, store)) = uploaded.zip(desk.questions.get()) {
+                store.note_upload(question, network);
             }
             desk.front(|front, now| {
                 front.handle_request(phone, request, now);
-                front.phones[&phone].allow(front.unread_bytes(phone));
+                let outbox = &front.phones[&phone];
+                outbox.allow(front.unread_bytes(phone));
+                outbox.has_uploaded.fetch_or(uploaded.is_some(), Relaxed);
             });
             io::Result::Ok(())
         })

@@ -129,3 +129,32 @@ fn an_endless_backlog_leaves_most_of_the_link_to_whole_readers_new_pages_and_sti
     assert!(whole > LINK_BYTES * 7 / 10, "whole readers got {whole}");
     assert!(backlog > LINK_BYTES / 5, "the backlog got {backlog}");
 }
+
+#[test]
+fn a_leading_frame_goes_with_the_next_or_else_at_its_time() {
+    use futures_util::FutureExt;
+    use tokio::io::AsyncReadExt;
+
+    let (outbox, mut writes) = (phone(0), Writes::default());
+    let (near, mut far) = tokio::io::duplex(64);
+    let writer = outbox.writer(near);
+    let mut task = std::pin::pin!(writer.run(drop));
+    assert!(task.as_mut().now_or_never().is_none());
+    let mut after = |frame: Option<(Rank, u8)>, now_us| {
+        let due = frame.map(|(rank, byte)| (rank, outbox.clone(), vec![byte]));
+        writes.hand_over(Vec::from_iter(due), now_us);
+        let mut bytes = Vec::new();
+        far.read_buf(&mut bytes).now_or_never();
+        (bytes, writes.wait(now_us))
+    };
+    let wait = Duration::from_micros(LEADING_WAIT_US);
+    assert_eq!(after(Some((Rank::Leading, 1)), 0), (vec![], wait));
+    assert_eq!(after(Some((Rank::New, 2)), 0).0, [1, 2]);
+    assert_eq!(after(None, LEADING_WAIT_US), (vec![], Duration::MAX));
+    assert!(
+        after(Some((Rank::Leading, 3)), LEADING_WAIT_US)
+            .0
+            .is_empty()
+    );
+    assert_eq!(after(None, 2 * LEADING_WAIT_US).0, [3]);
+}
