@@ -198,6 +198,7 @@ These ten explain today's design, in the order in which to read them.
 | [Going back to the pair that holds her question](going-back-to-her-pair.md) | 0.9.0 | Stands |
 | [One upload, and how she tells a full link from a bad front](one-upload.md) | 0.9.0 | Stands |
 | [Why a crowd's backlogs follow a circular scan, and not trains](encrypted-backlogs.md) | 0.8.0 | Stands |
+| [Cheaper answers for a returning crowd](cheaper-answers.md) | Not yet released | Stands |
 
 ### Subscriptions and light reads
 

@@ -24,4 +24,4 @@ But decoding can be undone exactly for any question that a phone makes, so the r
 ## Limits
 
 Each subscription counts in full against the memory, even if it shares its decoded question, since it is answered in full. So the same limit bounds the arithmetic.
-At most 128 MiB wait to be written, and the writer has a low priority. So a relay that is short of time in a crowd keeps only some questions, and those phones upload again.
+At most 128 MiB wait to be written, and the writer has a low priority. So a relay that is short of time in a crowd kept only some questions, [until that was mended](bugs/dropped-question-stays-unstored.md).

@@ -369,7 +369,20 @@ fn main() {
                         (BLOCKS * RUNS - spot.1 * RUNS - spot.2) as u64,
                     );
                     match order {
-                        _ if keeps_place && it.2 > now => (0, worth, 0),
+                        _ if keeps_place && it.2 > now => {
+                            let live = it.0.iter().filter(|it| !fetches[it.0].ended);
+                            let ages = live.map(|it| 1 + now - phones[fetches[it.0].phone].began);
+                            let (oldest, all) =
+                                (ages.clone().max().unwrap_or(0), ages.sum::<u64>());
+                            let spare = match idle {
+                                1 => oldest,
+                                2 if relay.taken % 8 != 1 => oldest,
+                                3 => 1024 * all / (32 + readers),
+                                4 => readers,
+                                _ => worth,
+                            };
+                            (0, spare, worth)
+                        }
                         _ if keeps_place => {
                             (1, (now - it.2).min((lone_steps + readers) * step), worth)
                         }

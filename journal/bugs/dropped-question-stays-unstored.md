@@ -1,12 +1,14 @@
-# Open: a question that the disk had no time for is never stored
+# A question that the disk had no time for was never stored
 
 **Found by** the model that measured [encrypted backlogs](../encrypted-backlogs.md).
 
-**How it shows.** While its processor was full, a relay did not keep a question, probably because its writer had fallen behind. Such a phone must upload again after a restart, when relays have least time for it. A relay with under 2 GiB free keeps none.
-In [another benchmark](../a-fronts-time.md), of 83,000 questions, a connection was reset while phones subscribed. The relay was within 500 of its limit on connections, but the cause was not found.
+**How it showed.** While its writer was behind, a relay did not keep the questions that came. In one run of a benchmark, 0.8.0 kept 15,400 of 41,700. Those phones had to upload again after a restart, when relays have least time for it.
 
-**Cause.** The writer's queue is bounded, and drops what does not fit. The partner is not told, and never offers that question again.
+**Cause.** The writer's queue was bounded at 128 MiB, and dropped what did not fit. Nothing offered such a question again.
 
-**Untried cure.** Have the store say that it dropped a question, and offer it again from memory once the queue has room.
+**Fix.** Past that limit a question waits without its bytes. When its turn comes, the writer makes them again from the decoded question, if its subscription is still open. Up to 250,000 may wait.
+Only the tests show this. The benchmark then kept all, but so had a run without the fix, whose disk was less busy.
 
-**Test.** `a_question_that_the_disk_had_no_time_for_is_stored_later`, which is expected to fail. The reset has none.
+**Cost.** The writer encodes and hashes each such question. A relay with under 2 GiB free still keeps none, by design.
+
+**Tests.** `a_question_that_the_disk_had_no_time_for_is_stored_later` and `a_question_that_the_disk_had_no_time_for_can_be_stored_while_it_is_open`.
