@@ -4,7 +4,7 @@
 
 **Cause.** Copies were stopped only once a fresh receipt had come, and the offer that earns that receipt could carry them. A start had the same gap.
 
-**Fix.** With no fresh receipt, copies are kept from the sender. They are queued again once revoked ones have been stopped. A new directory is acted on at once, and not at the next look. After a pause of under a minute, one offer can still race the news of a revocation.
+**Fix.** With no fresh receipt, copies are kept from the sender. They are queued again once revoked ones have been stopped. A new directory is acted on at once, and not at the next look. [A shorter pause](short-pause-offers-revoked-copy.md) was mended later.
 
 **Cost.** After a start or a sleep, unsent copies wait for one receipt.
 

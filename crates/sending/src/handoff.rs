@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64};
 
 use bytes::Bytes;
 use lantern_notification::ColumnId;
-use lantern_protocol::{Round, Settings, Shard};
+use lantern_protocol::{Directories, Round, Settings, Shard};
 use parking_lot::Mutex;
 
 use crate::{Arrangement, CLOCK_TOLERANCE_MS, Portion};
@@ -55,6 +55,12 @@ pub struct Handoff {
     /// The links' last reading of the wall clock, and the first since it last jumped.
     read_ms: AtomicU64,
     steady_since_ms: AtomicU64,
+    /// The sender's last reading of the wall clock.
+    sender_read_ms: AtomicU64,
+    /// When the first alert that a plan may hold expires.
+    expiry_ms: AtomicU64,
+    /// The last version of the directory whose revocations the plans allow for.
+    heeded_version: AtomicU32,
     /// The most [parts](crate::portion) that the links now offer in a page at the light pace.
     ration: AtomicU16,
     /// For each shard, whether most of its replicas said at her last offer that they are short of processor time.
@@ -93,6 +99,9 @@ impl Handoff {
             places: places.collect(),
             read_ms: 0.into(),
             steady_since_ms: 0.into(),
+            sender_read_ms: u64::MAX.into(),
+            expiry_ms: u64::MAX.into(),
+            heeded_version: u32::MAX.into(),
             ration: u16::MAX.into(),
             is_slow: settings.all_shards().map(|_| false.into()).collect(),
         }
@@ -123,10 +132,41 @@ impl Handoff {
         self.read_ms.store(now_ms, SeqCst);
     }
 
-    /// Whether the links saw the time between these two pass, so that it was no jump of the clock.
-    pub(crate) fn has_seen(&self, from_ms: u64, to_ms: u64) -> bool {
-        to_ms <= self.read_ms.load(SeqCst) + CLOCK_TOLERANCE_MS
-            && self.steady_since_ms.load(SeqCst) <= from_ms
+    /// Whether a long time lies between these two, which the links did not see pass.
+    pub(crate) fn is_jump(&self, from_ms: u64, to_ms: u64) -> bool {
+        let has_seen = to_ms <= self.read_ms.load(SeqCst) + CLOCK_TOLERANCE_MS
+            && self.steady_since_ms.load(SeqCst) <= from_ms;
+        to_ms.saturating_sub(from_ms) > CLOCK_TOLERANCE_MS && !has_seen
+    }
+
+    /// The plans allow for any jump of the clock up to this reading.
+    pub(crate) fn set_sender_read(&self, now_ms: u64) {
+        self.sender_read_ms.store(now_ms, SeqCst);
+    }
+
+    /// No plan holds an alert that expires before this. `None` if none expires.
+    pub fn set_expiry(&self, ms: Option<u64>) {
+        self.expiry_ms.store(ms.unwrap_or(u64::MAX), SeqCst);
+    }
+
+    pub fn has_expired(&self, now_ms: u64) -> bool {
+        self.expiry_ms.load(SeqCst) <= now_ms
+    }
+
+    /// No plan holds what this version of the directory revokes. `None` if no version could revoke any of it.
+    pub fn set_heeded(&self, version: Option<u32>) {
+        (self.heeded_version).store(version.unwrap_or(u32::MAX), SeqCst);
+    }
+
+    /// Whether the plans may hold what must no longer go, so that an offer has to be cover.
+    ///
+    /// After a pause the links can run before the sender does. It gets one round to act on an expiry or a
+    /// revocation, so that it loses no offer while it runs.
+    pub fn is_stale(&self, directories: &Directories, now_ms: u64) -> bool {
+        let round_ago_ms = now_ms.saturating_sub(directories.latest().settings.round_ms.into());
+        self.has_expired(round_ago_ms)
+            || self.heeded_version.load(SeqCst) < directories.at_time(round_ago_ms).version
+            || self.is_jump(self.sender_read_ms.load(SeqCst), now_ms)
     }
 
     /// For the side that relays can time. `None` if there is no plan that fits, or the sender is in

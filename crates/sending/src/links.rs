@@ -435,8 +435,10 @@ impl Links {
             true => Portion::least(Arrangement::of(&assignment.directory, &self.key)),
             false => self.ration.portion(&assignment, &self.key),
         };
-        self.shared.handoff.set_ration(self.ration.parts());
-        let offer = assignment.offer(portion, &self.shared.handoff, rng);
+        let handoff = &*self.shared.handoff;
+        handoff.set_ration(self.ration.parts());
+        let is_cover = assignment.is_trial || handoff.is_stale(&self.directories, now.unix_ms);
+        let offer = assignment.offer(portion, (!is_cover).then_some(handoff), rng);
         let is_slow = Flaw::SlowWhenBusy.is_planted() && self.shared.handoff.is_taken(task.shard());
         let due_ms = since_ms + (Assignment::MAKING.as_millis() as u64 * (1 + u64::from(is_slow)));
         self.made.push_back(Made {

@@ -30,15 +30,16 @@ impl Assignment {
         &self.task
     }
 
+    /// With no `handoff`, it is all cover.
     pub(crate) fn offer(
         &self,
         portion: Portion,
-        handoff: &Handoff,
+        handoff: Option<&Handoff>,
         rng: &mut impl CryptoRng,
     ) -> Offer {
         let (shard, settings) = (self.task.shard(), &self.directory.settings);
-        let take = || handoff.take((shard, self.task.round()), portion, settings.column_bytes);
-        let plan = (!self.is_trial).then(take).flatten();
+        let plan = handoff
+            .and_then(|it| it.take((shard, self.task.round()), portion, settings.column_bytes));
         let channels = usize::from(portion.arrangement.channels());
         let real = |bucket: usize, column: usize| {
             let (channel, lane) = portion.place(column);

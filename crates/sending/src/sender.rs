@@ -16,7 +16,7 @@ use crate::portion::channel_share;
 use crate::queue::{Load, Queue};
 use crate::shard::{Exposure, ShardQueues, Terms};
 use crate::traffic::outage_ms;
-use crate::{Arrangement, CLOCK_TOLERANCE_MS, Channel, Handoff, Now, Outcome, Pace, Published};
+use crate::{Arrangement, Channel, Handoff, Now, Outcome, Pace, Published};
 
 /// Nothing here needs to survive a restart: make another, and enqueue what is unsaved.
 pub struct Sender {
@@ -388,10 +388,7 @@ impl Sender {
     fn read(&mut self, now: Now) -> u64 {
         let last_ms = self.read_ms.replace(now.unix_ms);
         // She may have been resumed from a snapshot, and then has offered these bytes in another life.
-        let has_jumped = |&last_ms: &u64| {
-            now.unix_ms > last_ms + CLOCK_TOLERANCE_MS
-                && !self.terms.handoff.has_seen(last_ms, now.unix_ms)
-        };
+        let has_jumped = |&last_ms: &u64| self.terms.handoff.is_jump(last_ms, now.unix_ms);
         if let Some(jump_ms) = last_ms.filter(has_jumped).map(|it| now.unix_ms - it) {
             for shard in &mut self.shards {
                 shard.collect_taken(&self.terms, now.unix_ms);
@@ -399,6 +396,7 @@ impl Sender {
                 shard.plan_all(&self.terms, now.unix_ms);
             }
         }
+        self.terms.handoff.set_sender_read(now.unix_ms);
         now.unix_ms
     }
 

@@ -273,7 +273,7 @@ impl Agent {
         }
     }
 
-    pub(crate) fn handoff(&self) -> &Handoff {
+    pub fn handoff(&self) -> &Handoff {
         &self.links.shared().handoff
     }
 

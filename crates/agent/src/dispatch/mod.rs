@@ -11,6 +11,7 @@ mod restarts;
 pub mod standing;
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -149,6 +150,7 @@ impl Dispatch {
 
     /// Signs, for one slice of time, for the buckets that have work of at least this priority.
     pub fn sign(&mut self, books: &mut Books, priority: Priority, threads: usize) -> Result<()> {
+        self.show_expiry(books);
         let stopwatch = Stopwatch::start();
         let layout = lantern_notification::Layout::of(self.settings());
         let source = Source::new(&mut books.store, &mut books.outbox, &books.roster, layout);
@@ -157,6 +159,20 @@ impl Dispatch {
             sending::refill(&mut self.sender, &source, threads, now_ms)?;
         }
         Ok(())
+    }
+
+    /// Tells the links how long the plans are good for, in case the worker does not run again by then.
+    fn show_expiry(&self, books: &Books) {
+        let (outbox, now_ms) = (&books.outbox, books.clock.now_ms());
+        let first = (outbox.expiries.range((Excluded(outbox.lapsed), Unbounded))).next();
+        // A mailing is taken out in slices. If that began in time, other alerts do not wait for its end.
+        let round_ago_ms = now_ms.saturating_sub(self.settings().round_ms.into());
+        let least_ms = if self.handoff.has_expired(round_ago_ms) {
+            0
+        } else {
+            now_ms
+        };
+        self.handoff.set_expiry(first.map(|it| it.0.max(least_ms)));
     }
 
     /// For work that cannot be refused. If it fails half way, the sender is made again from the store.

@@ -16,6 +16,7 @@ pub fn has_deadlines(dispatch: &Dispatch, books: &Books) -> bool {
     (books.clock.certified()).is_some_and(|now| due(dispatch, books, now).next().is_some())
         || handover::takeover_ms(dispatch, books).is_some()
         || misjudged_expiries(books).next().is_some()
+        || dispatch.handoff.has_expired(books.clock.now_ms())
         || waits::waits_are_outdated(books)
         || waits::revisions_are_outdated(books)
 }

@@ -50,6 +50,7 @@ pub fn step(dispatch: &mut Dispatch, books: &mut Books, follower: &mut Follower)
             let _later = follower.save(&books.store);
         }
     }
+    (dispatch.handoff).set_heeded((!follower.rules().is_empty()).then_some(follower.directory));
 }
 
 /// With no fresh receipt, as after a start or a sleep, a desk may have been revoked unknown to the agent.

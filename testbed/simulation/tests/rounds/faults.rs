@@ -111,3 +111,20 @@ fn the_comparison_catches_an_agent_that_offers_later_when_it_is_busy() {
         }
     });
 }
+
+#[test]
+fn stale_plans_give_way_to_cover_of_the_same_size_at_the_same_time() {
+    let traffic = [false, true].map(|is_stale| {
+        let mut world = running(&every_round(), 1);
+        let agent = &mut world.agents[0];
+        agent.send("Bailiffs at six", Priority::Express, [0], world.now_ms);
+        agent.handoff().set_expiry(is_stale.then_some(0));
+        world.run(4 * ROUND_MS);
+        assert_eq!(world.agents[0].has_shown_all(), !is_stale);
+        world.agents[0].handoff().set_expiry(None);
+        world.run(4 * ROUND_MS);
+        assert!(world.agents[0].has_shown_all());
+        world.traffic().to_vec()
+    });
+    assert!(traffic[0] == traffic[1]);
+}

@@ -277,6 +277,19 @@ impl Bench {
         }
     }
 
+    /// How many real columns links that know these versions offer, if the worker last ran so long ago.
+    fn offered_after(&mut self, pause_ms: u64, directories: &Directories) -> usize {
+        let (settings, round) = (self.local.directory.settings.clone(), self.round.next());
+        let it = self.worker();
+        let handoff = &it.dispatch.handoff;
+        if handoff.is_stale(directories, it.books.clock.wall_ms() + pause_ms) {
+            return 0;
+        }
+        let take = |it| handoff.take((it, round), whole_turn(), settings.column_bytes);
+        let plans = settings.all_shards().filter_map(take);
+        plans.map(|it| it.channels.iter().flatten().count()).sum()
+    }
+
     /// Makes the next round's offers, and returns the real columns in them by channel: each
     /// bucket's first, then each one's second, and so on.
     fn offer(&mut self, publish: impl FnMut(&RealColumn) -> bool) -> Vec<Vec<u8>> {

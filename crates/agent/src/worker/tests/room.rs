@@ -364,6 +364,18 @@ fn a_starved_worker_keeps_what_it_has_signed_and_a_resumed_machine_does_not() {
     assert_eq!([true, false].map(offered_after_a_minute), [1, 0]);
 }
 
+#[test]
+fn a_resumed_machine_offers_nothing_that_it_had_signed_even_before_its_worker_runs() {
+    let mut bench = Bench::new(1);
+    bench.sent(to("0", "Leave"));
+    bench.work();
+    let it = bench.worker();
+    it.dispatch.sender.handle_time(it.books.clock.now());
+    let known = it.books.listing.directories.clone();
+    let offered = [60_000, 1_000].map(|ms| bench.offered_after(ms, &known));
+    assert_eq!(offered, [0, 1]);
+}
+
 /// Whether an alert is in the first offer that is asked for, if the worker has not run for five rounds.
 fn is_offered_while_starved() -> bool {
     let mut bench = Bench::new(1);

@@ -476,22 +476,20 @@ fn a_correction_of_what_she_cancelled_after_the_backup_does_not_go() {
 }
 
 #[test]
-#[should_panic(expected = "open bug: short-pause-offers-revoked-copy")]
-fn an_agent_that_was_paused_offers_no_copy_until_it_knows_whether_the_desk_is_revoked() {
-    let columns_offered_after = |pause_ms| {
+fn an_agent_that_was_paused_offers_no_copy_of_a_desk_that_was_revoked_meanwhile() {
+    for is_revoked in [false, true] {
         let mut bench = bench(1, Rule::default());
         bench.reads(0, 0);
-        let (settings, round) = (bench.local.directory.settings.clone(), bench.round.next());
-        let it = bench.worker();
-        // A pause stops none of the machine's clocks.
-        it.books.clock.advance(pause_ms);
-        following::step(&mut it.dispatch, &mut it.books, &mut it.follower);
-        let handoff = &it.dispatch.handoff;
-        let take = |it| handoff.take((it, round), whole_turn(), settings.column_bytes);
-        let plans = settings.all_shards().filter_map(take);
-        plans.map(|it| it.channels.iter().flatten().count()).sum()
-    };
-    let [at_once, long, short]: [usize; 3] = [0, 70_000, 40_000].map(columns_offered_after);
-    assert_eq!((at_once, long), (1, 0));
-    assert_eq!(short, 0, "open bug: short-pause-offers-revoked-copy");
+        let mut next = bench.local.directory.successor(Round(1));
+        if is_revoked {
+            next.organizers[1].card = Identity::generate(&mut bench.rng).card();
+        }
+        // The links have the version that an invite names before they answer it, and the worker may not.
+        let mut known = bench.worker().books.listing.directories.clone();
+        let signed = next.clone().sign(&bench.local.federation).unwrap();
+        known.add(signed).unwrap();
+        assert_eq!(bench.offered_after(8_000, &known), 0);
+        bench.publish_directory(next);
+        assert_eq!(bench.offered_after(0, &known), usize::from(!is_revoked));
+    }
 }
