@@ -13,7 +13,7 @@ A raised copy would also outrank the lost computer's copy of a later version. So
 **Not chosen.** Counting her corrections in seconds would keep them below most of the desk's, but two of her own around a restore could then swap places. Raising only the alerts that began before the restore depends on which pages each restore reads, so a later version could be raised by less.
 
 **Cost.** Her corrections of a desk's alert take two bytes for each copy. A member can work out from two versions about when her organizer last restored.
-A phone drops a copy that comes again with a higher revision only if its wording is the same. So a member whose language has changed since the backup can be shown that correction a second time, in her former language.
+A phone of 0.8.0 can [show a raised copy a second time](raised-copy-shows-again.md), if the member's language has changed since the backup.
 
 **Tests.** `a_desks_correction_takes_the_place_of_hers_that_a_restore_has_lost`, `her_lost_correction_of_the_desks_newest_text_stands_when_that_is_copied_again` and `a_restored_agent_passes_on_no_earlier_correction_while_a_later_may_lie_unread`.
 The follower's lives demanded one revision for each version. After a restore they now demand of a correction what phones go by: its id, its wording and its revision's last byte.

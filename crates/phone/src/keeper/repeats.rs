@@ -2,7 +2,7 @@
 //!
 //! Two stores of one organizer may give two versions the same id. One version may also come again with
 //! another revision, or with other merged fields. So it takes both to make a version of its own.
-//! Once its words are deleted, only the last byte of the revision tells, which an agent never changes.
+//! Once its words are deleted, or if it is a desk's and may come again in another language, only the last byte of the revision tells, which an agent never changes.
 
 use std::collections::HashMap;
 
@@ -38,12 +38,14 @@ impl Version {
     }
 
     fn is_other_than(self, alert: &Alert) -> bool {
+        let has_same_tag = self.revision as u8 == alert.revision as u8;
         match self.wording {
+            Some(_) if alert.passed_on.is_some() && has_same_tag => false,
             Some(own) => self.revision != alert.revision && own != wording(alert),
             // Before release 0.6.0 the time of sending stood for a revision.
             None => {
                 (1..alert.revision).contains(&self.revision)
-                    && self.revision as u8 != alert.revision as u8
+                    && !has_same_tag
                     && alert.revision as u8 != Content::UNTAGGED
                     && alert.revision != alert.sent_ms
             }

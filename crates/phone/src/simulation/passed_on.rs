@@ -254,3 +254,14 @@ fn a_copy_that_the_writer_has_put_right_does_not_ring_for_an_organizers_own_corr
             .any(|it| matches!(it, Event::Shown(it) if it.alert.text == "Leave"))
     );
 }
+
+#[test]
+fn a_copy_that_a_restored_agent_sends_again_in_another_language_is_a_repeat() {
+    let mut member = Member::new();
+    assert!(member.rings(NORTH, 1, "Vayan a la escuela"));
+    for (raised_by, rings) in [(1 << 20, false), (1, true)] {
+        let mut again = copy(NORTH, 1, "Go to the school");
+        again.revision = again.revision.map(|it| it + raised_by);
+        assert_eq!(member.gets(NORTH, again), rings);
+    }
+}
