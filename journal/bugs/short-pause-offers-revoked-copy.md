@@ -3,6 +3,7 @@
 **Found by** seed 2306 of the one world, and by the model that fixed [the longer pause](woken-follower-sends-revoked.md).
 
 **How it showed.** An agent was paused for 8 s with a signed alert unsent. The alert expired meanwhile, and went in the first offer after the pause. So could a follower's copy of an alert whose desk had been revoked.
+On real processes an expired alert went after 4 of 36 pauses of 7 to 10 s, and with the fix after none of 24. Ten real followers did not show the revoked copy, even before the fix.
 
 **Cause.** Only the worker takes an alert out of the plans, and the links take a plan without waiting for it. After a pause, an invite may be due at once, and the links run first. The same race let a machine that was resumed from a snapshot offer bytes that it had offered in its other life.
 

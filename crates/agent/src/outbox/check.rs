@@ -188,6 +188,13 @@ impl Checker<'_> {
         let original = original
             .map(|id| self.find_original(id, submission))
             .transpose()?;
+        let edited = original.as_ref().zip(draft.texts.as_ref());
+        let rejoined = edited.and_then(|(earlier, texts)| self.rejoined(&earlier.1, texts));
+        let rejoined = rejoined.map(|it| crate::Draft {
+            texts: Some(it),
+            ..draft.clone()
+        });
+        let draft = rejoined.as_ref().unwrap_or(draft);
         let inherited = original.as_ref().filter(|_| draft.kind.is_none());
         let mut alert = Stored {
             // An id may become another's.

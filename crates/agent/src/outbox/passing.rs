@@ -51,6 +51,38 @@ impl Checker<'_> {
         self.travels(series).with_followers != Held::No
     }
 
+    /// A language that has been renamed has one text under all its names. If an edit gives it a new text under
+    /// only some of them, returns the texts with the other names moved there too.
+    pub(super) fn rejoined(&self, earlier: &Stored, texts: &Texts) -> Option<Texts> {
+        let (Authorship::MarkedAs(given), Some(old)) = (&earlier.authorship, &earlier.texts) else {
+            return None;
+        };
+        let today = |name: &str| {
+            let new = (self.roster.renamings).value(&self.roster.roles, &old.field, name);
+            value_key(new.map_or(name, |it| it))
+        };
+        let mut all = texts.clone();
+        for (given, own) in given.iter().zip(&old.variants) {
+            for added in own.values.iter().filter(|it| !given.contains(it)) {
+                let language = today(added);
+                let is_its = |name: &String| {
+                    today(name) == language
+                        && own.values.iter().any(|it| value_key(it) == value_key(name))
+                };
+                let (kept, mut reworded): (Vec<_>, Vec<_>) = (all.variants.iter_mut())
+                    .filter(|it| it.values.iter().any(is_its))
+                    .partition(|it| it.text == own.text);
+                if let [new] = &mut reworded[..] {
+                    for it in kept {
+                        new.values.extend(it.values.extract_if(.., |it| is_its(it)));
+                    }
+                }
+            }
+        }
+        all.variants.retain(|it| !it.values.is_empty());
+        (all != *texts).then_some(all)
+    }
+
     fn travels(&self, series: &Series) -> Travels {
         let rows = (series.versions.iter()).filter_map(|it| Some((it.row.as_ref()?, &it.trace)));
         rows.fold(series.erased, |all, (row, trace)| {
@@ -60,9 +92,10 @@ impl Checker<'_> {
 }
 
 /// Whether the draft's other texts are languages. That goes by the name that she gave their field, since
-/// whoever keeps the roster can rename it. An edit has today's name, and so keeps what was settled before.
+/// whoever keeps the roster can rename it. An edit has today's name, and so keeps what was settled before,
+/// unless it adds a value under a name that does not speak of languages.
 fn is_by_language(series: &Series, submission: &Submission) -> bool {
-    let Some(Texts { field, .. }) = &submission.draft.texts else {
+    let Some(Texts { field, variants }) = &submission.draft.texts else {
         return true;
     };
     let has_it = |it: &&Stored| {
@@ -72,7 +105,13 @@ fn is_by_language(series: &Series, submission: &Submission) -> bool {
     };
     let rows = series.versions.iter().flat_map(|it| &it.row);
     match rows.filter(has_it).rfind(|it| it.is_marked()) {
-        Some(earlier) => earlier.carries_languages(),
+        Some(earlier) => {
+            let known = names_in(earlier.texts.as_ref()).concat();
+            let known = BTreeSet::from_iter(known.iter().map(|it| value_key(it)));
+            let mut values = variants.iter().flat_map(|it| &it.values);
+            earlier.carries_languages()
+                && (names_languages(field) || values.all(|it| known.contains(&value_key(it))))
+        }
         None => names_languages(field),
     }
 }

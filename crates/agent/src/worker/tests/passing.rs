@@ -461,3 +461,43 @@ fn a_renaming_gives_followers_readers_no_other_languages_text() {
         assert_eq!(bench.texts("0"), ["Incendio"], "{way}");
     }
 }
+
+#[test]
+fn a_renamed_language_takes_an_edit_under_either_of_its_names() {
+    for [edited, left] in [["es", "Spanish"], ["Spanish", "es"]] {
+        crate::books::clock::SKIPPED_MS.set(0);
+        let mut bench = desk();
+        let scheduled = bench.sent(later(marked("School", "Escuela"), 3_600_000));
+        let her = crate::Change::Put(Person {
+            fields: [("language".into(), "Spanish".into())].into(),
+            ..Person::with_id("0".into())
+        });
+        let answer =
+            serde_json::json!({"field": "language", "value": "es", "renamed_to": "Spanish"});
+        bench.import(vec![her], vec![answer].into()).unwrap();
+        let mut draft = later(marked("Church", ""), 3_600_000);
+        let variants = [(left, "Escuela"), (edited, "Iglesia")].map(|(name, text)| Variant {
+            values: vec![name.into()],
+            text: text.into(),
+        });
+        draft.texts.as_mut().unwrap().variants = variants.into();
+        let edited = edit(&mut bench, scheduled, draft).unwrap().alert;
+        bench.drain_after(edited);
+        assert_eq!(bench.texts("0"), ["Iglesia"]);
+        assert_eq!(carried(&bench), spanish("Iglesia"));
+    }
+}
+
+#[test]
+fn a_field_of_languages_that_takes_anothers_name_carries_no_new_text_to_followers() {
+    let mut bench = desk();
+    let scheduled = bench.sent(later(by("language", &["es"]), 3_600_000));
+    let answers = serde_json::json!([{"field": "language", "renamed_to": "Role"}]);
+    rename(&mut bench, answers).unwrap();
+    let edited = edit(
+        &mut bench,
+        scheduled,
+        later(by("Role", &["es", "Staff"]), 60_000),
+    );
+    assert!(edited.unwrap().languages_passed_on.is_empty());
+}
