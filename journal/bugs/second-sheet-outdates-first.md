@@ -6,7 +6,7 @@
 
 **Fix.** The agent remembers to whom the sheets of one renewal have given values, and who has been added since. A later sheet outdates none of those.
 
-Our first idea was to forget them only when an alert merges the field. But codes that are issued twice before a ballot would then hide someone whom the second issue lacks. So a renewal also ends when a list changes any of its values again, and when a merged alert that was waiting at the import has gone.
+Our first idea was to forget them only when an alert merges the field. But codes that are issued twice before a ballot would then hide someone whom the second issue lacks. So a renewal also ends when a list changes any of its values again, and when an alert that merges the field and was waiting at the import has gone. [More ways to end it](mended-code-goes-in-next-vote.md) came later.
 
 **Cost.** One bitmap for each field. If a renewed value is neither merged nor changed, the next vote's sheet that lacks only such people counts as its second sheet.
 

@@ -107,8 +107,9 @@ impl Imports {
         let (earlier, mut language) = (roster.renamings.clone(), roster.language_to_keep());
         language.follow(renamings, &regrouping.after);
         let renewals = std::mem::take(&mut self.renewals);
-        let mut renewed = Renewed::load(&books.store, renamings, &books.outbox.merging)?;
-        let outdated = renewals.outdated(roster, renamings, &mut renewed);
+        let merging = |key: &str| differences.merging(key);
+        let mut renewed = Renewed::load(&books.store, renamings, merging)?;
+        let outdated = renewals.outdated(roster, renamings, &mut renewed, merging);
         let is_outdating = outdated != roster.outdated;
         let newly = |field: &str| outdated.since(&roster.outdated, renamings, field);
         differences.note_outdated((&books.store, roster), newly)?;

@@ -5,6 +5,7 @@ use roaring::RoaringBitmap;
 use crate::books::Books;
 use crate::dispatch::Dispatch;
 use crate::outbox::snapshot::Mending;
+use crate::roster::renewed::Renewed;
 use crate::threads;
 use crate::{AlertId, Error, Result};
 
@@ -79,7 +80,10 @@ fn mend(dispatch: &mut Dispatch, books: &mut Books, number: u32, mending: &Mendi
     if !mending.people().is_empty() {
         let series = books.versions_of(number)?;
         let roster = (&books.store, &books.roster.renamings);
-        (books.store).transaction(|| mending.save(roster, (number, &series)))?;
+        (books.store).transaction(|| {
+            Renewed::end(roster.0, roster.1, mending.fields())?;
+            mending.save(roster, (number, &series))
+        })?;
         follow_mending(dispatch, books, number, mending);
     }
     Ok(())

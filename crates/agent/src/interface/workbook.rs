@@ -132,7 +132,10 @@ fn push_letters(xml: &mut String, column: u16) {
 /// A workbook spells what XML cannot hold as `_x0007_`, and so must spell out the first mark of such a text.
 fn push_text(xml: &mut String, text: &str) {
     for (at, letter) in text.char_indices() {
-        let is_escape = || matches!(text.as_bytes()[at..], [b'_', b'x', _, _, _, _, b'_', ..]);
+        let is_escape = || match text.as_bytes()[at..] {
+            [b'_', b'x', a, b, c, d, b'_', ..] => [a, b, c, d].iter().all(u8::is_ascii_hexdigit),
+            _ => false,
+        };
         match letter {
             '&' => xml.push_str("&amp;"),
             '<' => xml.push_str("&lt;"),
@@ -175,6 +178,13 @@ mod tests {
         let sheet = workbook.worksheet_range("Sheet1").unwrap();
         let cells = Vec::from_iter(sheet.rows().skip(1).map(|row| row[0].clone()));
         assert_eq!(cells, texts.map(|text| Data::String(text.into())));
+    }
+
+    #[test]
+    fn only_a_real_escape_is_spelled_out_since_some_readers_undo_none() {
+        let mut xml = String::new();
+        push_text(&mut xml, "li_xiang_88 _x00aF_");
+        assert_eq!(xml, "li_xiang_88 _x005F_x00aF_");
     }
 
     #[test]

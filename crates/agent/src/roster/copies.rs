@@ -53,6 +53,33 @@ impl Roles {
         }
     }
 
+    /// For details that are put in place of hers. She leaves the groups of a copy that is cleared, or that no longer
+    /// names groups. Leaving a copy out clears it only if the writer `has_read` it.
+    pub(super) fn follow_cleared(&self, before: &Person, after: &mut Person, has_read: bool) {
+        let keys = Vec::from_iter(
+            self.copying()
+                .map(|it| it.0)
+                .filter(|it| self.is_shared(it)),
+        );
+        for (name, copy) in before.fields.iter().filter(|_| !has_read) {
+            let key = group_key(name);
+            if keys.contains(&&*key) && after.fields.keys().all(|it| group_key(it) != key) {
+                after.fields.insert(name.clone(), copy.clone());
+            }
+        }
+        for key in keys {
+            let copy = field(after, key).to_owned();
+            if copy.split(SEPARATORS).all(|it| self.is_given(it)) {
+                continue;
+            }
+            for group in copied(before, key).filter(|it| !names(&copy, it)) {
+                if !self.is_held_elsewhere(after, key, group) {
+                    after.groups.remove(group);
+                }
+            }
+        }
+    }
+
     /// Copies follow an edit of her groups, and her groups follow an edit of a copy.
     pub(super) fn settle_copies(&self, before: &Person, after: &mut Person) {
         let keys = self.copying().map(|it| it.0);

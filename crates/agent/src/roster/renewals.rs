@@ -9,7 +9,7 @@ use super::index::Roster;
 use super::outdated::Outdated;
 use super::person::{Listed, Person};
 use super::renamings::Renamings;
-use super::renewed::{Renewal, Renewed};
+use super::renewed::{Merging, Renewal, Renewed};
 use super::uid::Uid;
 use crate::names::group_key;
 
@@ -24,6 +24,8 @@ pub struct Renewals {
     places: HashMap<String, Option<usize>>,
     /// The list is the roster's own export, and so a value that it repeats is no newer for that.
     is_export: bool,
+    /// How many of its people have not been found on the roster.
+    newcomers: u64,
 }
 
 /// Each set but `given` has only people who had a value.
@@ -40,7 +42,7 @@ struct Column {
 }
 
 impl Renewals {
-    pub fn new(headings: impl IntoIterator<Item = String>, is_export: bool) -> Self {
+    pub fn new(headings: impl IntoIterator<Item = String>, people: u64, is_export: bool) -> Self {
         let column = |heading| Column {
             heading,
             ..Column::default()
@@ -49,6 +51,7 @@ impl Renewals {
             columns: headings.into_iter().map(column).collect(),
             places: HashMap::new(),
             is_export,
+            newcomers: people,
         }
     }
 
@@ -58,6 +61,7 @@ impl Renewals {
         roster: &Roster,
         renamings: &Renamings,
         renewed: &mut Renewed,
+        merging: impl Fn(&str) -> Merging,
     ) -> Outdated {
         let mut all = roster.outdated.under(renamings);
         for column in &self.columns {
@@ -67,21 +71,24 @@ impl Renewals {
             if !self.is_export {
                 *people -= &column.repeated;
             }
-            let earlier = renewed.fields.remove(&key);
-            let mut renewal = earlier.filter(|it| it.among(&column.changed).is_empty());
+            let (earlier, merging) = (renewed.fields.remove(&key), merging(&key));
+            let mut renewal = earlier.filter(|it| it.goes_on(&column.changed, &merging));
             let left = column.left_behind(roster);
-            *people |= &left
-                - renewal
-                    .as_ref()
-                    .map(|it| it.among(&left))
-                    .unwrap_or_default();
-            if column.changed.len() > column.repeated.len() {
+            let of_other_sheets = renewal.as_ref().map(|it| it.among(&left) - &column.unread);
+            *people |= &left - of_other_sheets.unwrap_or_default();
+            let is_mending =
+                column.changed.len() < FEWEST_OF_A_GROUP && left.is_empty() && self.newcomers == 0;
+            if column.changed.len() > column.repeated.len() && (renewal.is_some() || !is_mending) {
                 let begun = renewal.get_or_insert_with(|| Renewal {
                     given: RoaringBitmap::new(),
                     first_newcomer: roster.end(),
+                    merging: Merging::default(),
                 });
                 begun.given |= &column.given;
                 begun.given.optimize();
+            }
+            if let Some(it) = &mut renewal {
+                it.merging = merging;
             }
             renewed.fields.extend(renewal.map(|it| (key, it)));
         }
@@ -95,6 +102,7 @@ impl Renewals {
         let Some(Uid { number, .. }) = Uid::parse(&known.uid) else {
             return;
         };
+        self.newcomers = self.newcomers.saturating_sub(row.is_some().into());
         for column in &mut self.columns {
             if row.is_some_and(|it| it.0.fields.contains_key(&column.heading)) {
                 column.given.insert(number);

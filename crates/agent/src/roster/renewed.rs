@@ -1,7 +1,7 @@
 //! Values that earlier sheets of one renewal have given, as when a vote's codes come in a sheet for each building.
 //!
 //! A later sheet that lacks those people does not make their values [outdated](super::outdated). A renewal ends when
-//! an alert merges the field, or when a list changes one of those values again.
+//! an alert takes values of the field, or when a list changes one of them again.
 
 use std::collections::BTreeMap;
 
@@ -20,8 +20,14 @@ const ROW: u32 = 1;
 pub struct Renewed {
     /// By the field's key.
     pub(super) fields: BTreeMap<String, Renewal>,
-    /// The merged alerts that were still to go at the last import, and so may have taken its values.
-    unsent: RoaringBitmap,
+}
+
+/// The alerts that are still to go, and merge one field.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Merging {
+    pub alerts: RoaringBitmap,
+    /// They take the import's values.
+    pub take_new: bool,
 }
 
 row!(Renewed, Outdated);
@@ -31,24 +37,33 @@ pub(super) struct Renewal {
     pub(super) given: RoaringBitmap,
     /// Those from this number on have been added since it began.
     pub(super) first_newcomer: u32,
+    /// As at its last sheet.
+    pub(super) merging: Merging,
 }
 
 impl Renewal {
+    /// Values that a waiting alert has taken are used, unless this is another sheet for that alert.
+    pub(super) fn goes_on(&self, changed: &RoaringBitmap, merging: &Merging) -> bool {
+        self.among(changed).is_empty() && (merging.take_new || !self.merging.take_new)
+    }
+
     pub(super) fn among(&self, people: &RoaringBitmap) -> RoaringBitmap {
         (people & &self.given) | RoaringBitmap::from_iter(people.range(self.first_newcomer..))
     }
 }
 
 impl Renewed {
-    /// For an import with these renamings. `unsent` are the merged alerts that are still to go.
-    pub fn load(store: &Store, renamings: &Renamings, unsent: &RoaringBitmap) -> Result<Self> {
-        let Self {
-            mut fields,
-            unsent: then,
-        } = store.sound_or_default(ROW)?;
-        fields.retain(|key, _| then.is_subset(unsent) && renamings.field(key).is_none());
-        let unsent = unsent.clone();
-        Ok(Self { fields, unsent })
+    /// For an import with these renamings. `merging` goes by a field's key.
+    pub fn load(
+        store: &Store,
+        renamings: &Renamings,
+        merging: impl Fn(&str) -> Merging,
+    ) -> Result<Self> {
+        let mut all: Self = store.sound_or_default(ROW)?;
+        (all.fields).retain(|key, it| {
+            it.merging.alerts.is_subset(&merging(key).alerts) && renamings.field(key).is_none()
+        });
+        Ok(all)
     }
 
     pub fn save(&self, store: &Store) -> Result<()> {

@@ -30,6 +30,8 @@ pub struct Roles {
     /// The keys of headings whose groups may be meant to replace others, since she has never said that they add.
     pub may_move: BTreeSet<String>,
     pub statuses: StatusChoices,
+    /// The keys of headings that came with an earlier one's groups, and with nobody to show that they are the same.
+    pub may_differ: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,7 +99,9 @@ impl Roles {
             is_field,
         }));
         all.drain(..all.len().saturating_sub(MOST_HEADINGS));
-        (self.may_move).retain(|key| all.iter().any(|it| it.key == *key));
+        for keys in [&mut self.may_move, &mut self.may_differ] {
+            keys.retain(|key| all.iter().any(|it| it.key == *key));
+        }
     }
 
     /// Whether the heading with this key stands for groups, and for nothing else.

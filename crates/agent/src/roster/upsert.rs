@@ -135,6 +135,7 @@ impl Roster {
             let mut person = upsert.person;
             let nobody = Person::default();
             let before = known.as_ref().map_or(&nobody, |it| &it.person);
+            (self.roles).follow_cleared(before, &mut person, is_named_exactly);
             self.roles.keep_values(before, &mut person, |_| false);
             self.roles.settle(before, &mut person, false)?;
             check_new_id(before, &person)?;

@@ -72,6 +72,12 @@ impl Tails {
     }
 }
 
+/// Whether it could be taken for cut, unless an apostrophe goes before it.
+pub fn looks_cut(cell: &str) -> bool {
+    cell.bytes().all(|it| it.is_ascii_digit())
+        && split(cell).is_some_and(|it| it.1.bytes().all(|it| it == b'0'))
+}
+
 /// The first fifteen digits, and the rest. A leading zero shows that the cell was kept as text.
 fn split(cell: &str) -> Option<(u64, String)> {
     let is_long = cell.len() > KEPT_DIGITS && cell.starts_with(|it| ('1'..='9').contains(&it));

@@ -124,7 +124,8 @@ impl List {
             });
             super::movers::note_headings(&mut list, roles, &known);
             let mut noted = std::mem::take(&mut list.roles);
-            list.shared = SharedGroups::find(&list, &list.index.groups, roles, &mut noted);
+            list.shared =
+                SharedGroups::find(&list, &list.index.groups, roles, &mut noted, on_roster)?;
             list.roles = noted;
         }
         for entry in list.entries() {

@@ -8,7 +8,10 @@ use lantern_agent::{Meaning, Person, Roles, group_key};
 use super::{Error, List, Role, headings, quote};
 
 /// The columns of groups that may take the place of groups which they never gave.
-pub struct Movers<'a>(Vec<Doubted<'a>>);
+pub struct Movers<'a> {
+    list: &'a List,
+    columns: Vec<Doubted<'a>>,
+}
 
 struct Doubted<'a> {
     heading: &'a str,
@@ -53,7 +56,8 @@ impl<'a> Movers<'a> {
         let all = Vec::from_iter(columns.map(|it| list.layout.columns[it].heading.as_str()));
         let is_answered = list.options.keep_groups || list.options.replace_groups;
         if is_answered || all.iter().any(|it| headings::is_groups(it)) {
-            return Self(Vec::new());
+            let columns = Vec::new();
+            return Self { list, columns };
         }
         let doubted = all.iter().filter_map(|&heading| {
             let own = given(&list.roles, heading)?;
@@ -71,13 +75,14 @@ impl<'a> Movers<'a> {
                 beside: all.iter().filter_map(|it| given(&list.roles, it)).collect(),
             })
         });
-        Self(doubted.collect())
+        let columns = doubted.collect();
+        Self { list, columns }
     }
 
     /// Fails if she gains a group, and stays in one that it may be meant to replace. It also fails if a column
     /// that may be an earlier one renamed says something else of her.
     pub fn check(&self, before: &Person, after: &Person) -> Result<(), Error> {
-        for column in &self.0 {
+        for column in &self.columns {
             let mut gained = after.groups.difference(&before.groups);
             let mut kept = after.groups.intersection(&before.groups);
             let mut lost = before.groups.difference(&after.groups);
@@ -92,10 +97,11 @@ impl<'a> Movers<'a> {
                 )));
             }
             let mut changed = before.groups.symmetric_difference(&after.groups);
-            if !before.id.is_empty()
-                && !column.alike.is_empty()
-                && let Some(group) = changed.find(|it| column.alike.contains(&group_key(it)))
-            {
+            let is_alike =
+                |it: &&String| !column.alike.is_empty() && column.alike.contains(&group_key(it));
+            let differing = changed.find(is_alike).map(String::as_str);
+            let differing = differing.or_else(|| self.copy_differs(column.heading, before, after));
+            if let Some(group) = differing.filter(|_| !before.id.is_empty()) {
                 let [heading, id, group] = [column.heading, &after.id, group].map(quote);
                 return Err(Error::Ambiguous(format!(
                     "the column {heading} has the groups of an earlier column, but differs about {id} \
@@ -104,6 +110,28 @@ impl<'a> Movers<'a> {
             }
         }
         Ok(())
+    }
+
+    /// A group that she has under only one of this heading and an earlier one whose copies it takes over.
+    fn copy_differs<'p>(
+        &self,
+        heading: &str,
+        before: &'p Person,
+        after: &'p Person,
+    ) -> Option<&'p str> {
+        let List {
+            roles,
+            shared,
+            layout,
+            ..
+        } = self.list;
+        let mut earlier =
+            (shared.retitled.iter()).filter(|it| layout.columns[it.0].heading == heading);
+        earlier.find_map(|(_, key)| {
+            let old = roles.groups_under(before, key);
+            let new = roles.groups_under(after, &group_key(heading));
+            old.symmetric_difference(&new).next().copied()
+        })
     }
 }
 

@@ -68,7 +68,8 @@ pub async fn import(
         id_column::check(agent, &list, &earlier, report).await?;
     }
     list.keep_fields(agent, &earlier).await?;
-    list.end_other_ids(agent, some.total, report.people).await?;
+    let people = report.people;
+    list.end_other_ids(agent, some.total, people).await?;
     let (list, columns) = (&list, &list.layout.columns);
     let answers = list.options.answers.clone().unwrap_or_default().0;
     let mut regrouping = agent.regrouping(answers.clone()).await?;
@@ -92,6 +93,7 @@ pub async fn import(
         regrouping,
         renewals: Renewals::new(
             (list.layout.with_role(Role::Field)).map(|it| list.layout.field_names[it].clone()),
+            people,
             list.layout.is_export,
         ),
         ended_headings: ended.map(|it| &columns[it].heading).collect(),

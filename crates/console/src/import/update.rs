@@ -60,6 +60,9 @@ impl List {
                 .fields
                 .remove(&group_key(&layout.field_names[*column]));
         }
+        for (_, key) in self.shared.retitled.iter().filter(|it| is_read(it.0)) {
+            after.fields.retain(|name, _| group_key(name) != *key);
+        }
         let mut added = person.fields.clone();
         after.fields.retain(|field, value| {
             let Some(column) = self.columns.get(&field_key(layout, field)) else {
@@ -118,7 +121,9 @@ impl List {
                 ),
             }
         }
-        roles.keep_values(before, after, |it| read.iter().any(|read| key(*read) == it));
+        let is_retitled = |heading: &str| self.shared.retitled.iter().any(|it| it.1 == heading);
+        let is_given = |it: &str| is_retitled(it) || read.iter().any(|read| key(*read) == it);
+        roles.keep_values(before, after, is_given);
     }
 
     /// "Groups" and the like have all of hers. Any other column speaks only of those that it has given.

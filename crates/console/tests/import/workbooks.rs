@@ -430,3 +430,20 @@ fn an_error_in_an_edited_export_is_no_text() {
     assert_eq!(people(&file, ""), ["1//A=#N/A"]);
     assert!(report(&file, "").unread.first[0].ends_with("error “#N/A”"));
 }
+
+#[test]
+fn a_long_code_that_was_typed_after_an_apostrophe_is_whole() {
+    let saved = |format: Format| {
+        let mut book = Workbook::new();
+        let sheet = book.add_worksheet();
+        sheet.write_row(0, 0, ["ID", "Code"]).unwrap();
+        sheet.write_column(1, 0, ["a", "b"]).unwrap();
+        for (row, code) in [(1, "1234567890123450000"), (2, "9876543210987654321")] {
+            sheet.write_with_format(row, 1, code, &format).unwrap();
+        }
+        book.save_to_buffer().unwrap()
+    };
+    assert_stops(saved(Format::new()), "", "choose to skip rounded numbers");
+    let typed = saved(Format::new().set_quote_prefix());
+    assert_eq!(people(typed, "")[0], "a//Code=1234567890123450000");
+}

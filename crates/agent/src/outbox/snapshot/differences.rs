@@ -12,6 +12,7 @@ use crate::error::{Error, Result};
 use crate::outbox::merge;
 use crate::roster::departures::is_named_alike;
 use crate::roster::renamings::Renamings;
+use crate::roster::renewed::Merging;
 use crate::roster::{Roster, rows};
 use crate::store::{Store, unless_damaged};
 use crate::{Answer, Differing, Person, group_key};
@@ -100,6 +101,15 @@ impl Differences {
     fn takes_new(&self, field: &str) -> bool {
         let own = self.takes_new.get(&Some(group_key(field)));
         own.or(self.takes_new.get(&None)) == Some(&true)
+    }
+
+    /// For the field with this key.
+    pub fn merging(&self, key: &str) -> Merging {
+        let has_it = |it: &&Unsent| it.fields.iter().any(|it| group_key(&it.1) == key);
+        let alerts =
+            RoaringBitmap::from_iter(self.alerts.iter().filter(has_it).map(|it| it.number));
+        let take_new = !alerts.is_empty() && self.takes_new(key);
+        Merging { alerts, take_new }
     }
 
     /// Takes her details, with what headings stand for, before the change and after it.

@@ -104,6 +104,10 @@ impl Mending {
         self.0.values().flat_map(|it| it.keys()).collect()
     }
 
+    pub fn fields(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
     pub fn keep_only(&mut self, people: &RoaringBitmap) {
         (self.0.values_mut()).for_each(|it| it.retain(|person, _| people.contains(*person)));
     }

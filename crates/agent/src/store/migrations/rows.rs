@@ -3,6 +3,7 @@
 use rusqlite::{OptionalExtension, Transaction};
 use rusqlite_migration::{HookError, HookResult};
 
+use super::frozen::{IMPORT, ROLES};
 use crate::error::Error;
 use crate::store::file;
 use crate::store::vault::Vault;
@@ -52,4 +53,12 @@ fn a_row_that_a_flipped_bit_has_marked_as_text_is_rewritten_too() {
     let sealed = crate::store::spares::copy(&db, "rows", place).unwrap();
     let plain = vault.open(&place.to_be_bytes(), &sealed.unwrap());
     assert_eq!(plain.unwrap()[..], *b"old+new");
+}
+
+/// The roles gain an empty list at their end, which is one zero. A staged slice has roles only at its own end,
+/// and if it has none, nothing reads that far.
+pub(super) fn extend_roles(db: &Transaction, vault: &Vault) -> HookResult {
+    let add = |_, old: &[u8]| Some([old, &[0]].concat());
+    rewrite(db, vault, ROLES, add)?;
+    rewrite(db, vault, IMPORT, add)
 }

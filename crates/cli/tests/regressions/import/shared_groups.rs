@@ -116,3 +116,64 @@ fn edits_by_hand_keep_groups_and_copies_in_step() {
     her.run("add 1 --leave Elm");
     assert_eq!(details(&her, "1"), "Ash: Ash / -");
 }
+
+#[test]
+fn a_value_that_is_cleared_by_hand_takes_its_group_along() {
+    let her = with("ID,Name,Block\n1,Ana,Oak\n2,Bo,Elm\n", "--groups Block");
+    her.import("ID,Name,Helps\n1,Ana,Elm\n2,Bo,Elm\n", SECOND)
+        .unwrap();
+    let unaware = serde_json::json!([{"id": "1", "name": "Ana", "groups": ["Elm", "Oak"]}]);
+    (her.client.post::<serde_json::Value>("people", &unaware)).unwrap();
+    assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
+    for (id, left) in [("1", "Oak: Oak / -"), ("2", "Elm: Elm / -")] {
+        her.run(&format!("add {id} --field Helps="));
+        assert_eq!(details(&her, id), left);
+    }
+}
+
+#[test]
+fn a_second_column_whose_first_sheet_has_only_newcomers_asks_when_it_differs() {
+    let her = with("ID,Name,Block\n1,Ana,Oak\n2,Bo,Elm\n", "--groups Block");
+    let helpers = "ID,Name,Helps\n8,Vi,Elm\n9,Wu,Oak\n";
+    for _ in 0..2 {
+        her.import(helpers, "--groups Helps").unwrap();
+    }
+    let helpers = format!("{helpers}1,Ana,Elm\n");
+    let question = her.import(&helpers, "").unwrap_err();
+    assert!(question.contains("keep groups"), "{question}");
+    her.import(&helpers, "--keep-groups").unwrap();
+    her.import(&helpers, "").unwrap();
+    assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
+    assert_eq!(details(&her, "2"), "Elm: Elm / -");
+}
+
+#[test]
+#[should_panic(expected = "open bug: first-helpers-count-as-residents")]
+fn the_newcomers_of_a_second_columns_first_sheet_have_nothing_under_the_first() {
+    let her = with("ID,Name,Block\n1,Ana,Oak\n2,Bo,Elm\n", "--groups Block");
+    let helpers = "ID,Name,Helps\n8,Vi,Elm\n";
+    her.import(helpers, "--groups Helps").unwrap();
+    her.import(helpers, SECOND).unwrap();
+    let hers = details(&her, "8");
+    assert_eq!(
+        hers, "Elm: - / Elm",
+        "open bug: first-helpers-count-as-residents"
+    );
+}
+
+#[test]
+fn either_of_two_columns_goes_on_moving_people_under_a_new_heading() {
+    for (block, helps) in [("Building", "Helps"), ("Block", "Assists")] {
+        let rows = |hers: &str| format!("1,Ana,Oak,Elm\n2,Bo,Elm,Oak\n3,Di,{hers}\n");
+        let her = with(&format!("ID,Name,Block,Helps\n{}", rows("Elm,Elm")), BOTH);
+        let import = |hers: &str| {
+            let list = format!("ID,Name,{block},{helps}\n{}", rows(hers));
+            her.import(&list, &format!("--groups {block} --groups {helps}"))
+        };
+        assert!(import("Oak,Oak").unwrap_err().contains("keep groups"));
+        import("Elm,Elm").unwrap();
+        import("Oak,Oak").unwrap();
+        let groups = ["1", "3"].map(|id| Vec::from_iter(her.person(id).person.groups));
+        assert_eq!(groups, [vec!["Elm", "Oak"], vec!["Oak"]]);
+    }
+}

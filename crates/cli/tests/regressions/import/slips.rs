@@ -106,3 +106,65 @@ fn codes_that_come_in_two_sheets_are_all_new_until_they_are_used_or_replaced() {
     import(&[2, 3, 4], "REISSUED");
     assert!(is_refused());
 }
+
+fn codes(ids: impl IntoIterator<Item = u32>, vote: &str) -> String {
+    let rows = ids.into_iter().map(|id| format!("{id},{vote}-{id}\n"));
+    format!("ID,Code\n{}", String::from_iter(rows))
+}
+
+/// Ten people have the first vote's codes. Only the first of them is enrolled, and this text waits for her.
+fn with_waiting(text: &str) -> Organizer {
+    let her = Organizer::start();
+    her.import(&codes(1..=10, "ONE"), "").unwrap();
+    her.enrol("1");
+    her.run(&format!("send --all --merge --at 1h {text}"));
+    her
+}
+
+fn may_send_ballot(her: &Organizer) -> bool {
+    let draft = serde_json::json!({"to": "everyone", "text": "Now {{Code}}", "merge": true});
+    (her.client.post::<serde_json::Value>("alerts", &draft)).is_ok()
+}
+
+#[test]
+fn a_code_that_was_mended_for_one_vote_does_not_go_in_the_next() {
+    for (mended, options, row) in [(1, "", ""), (3, "--new-values", ""), (3, "", "1,#N/A\n")] {
+        let her = with_waiting("{{Code}}");
+        her.import(&codes(1..=mended, "MENDED"), options).unwrap();
+        her.import(&(codes(4..=10, "TWO") + row), "").unwrap();
+        assert!(!may_send_ballot(&her), "{mended} {options} {row}");
+    }
+}
+
+#[test]
+fn a_waiting_ballot_may_take_new_codes_from_two_sheets() {
+    let her = with_waiting("{{Code}}");
+    for ids in [1..=3, 4..=10] {
+        her.import(&codes(ids, "AGAIN"), "--new-values").unwrap();
+    }
+    assert!(may_send_ballot(&her));
+}
+
+#[test]
+fn an_alert_that_merges_no_code_may_end_between_two_sheets_of_them() {
+    let her = with_waiting("{{Code}}");
+    let greeting = serde_json::json!({"to": "everyone", "text": "{{id}}", "merge": true, "send_in_ms": 3_600_000});
+    let greeting: serde_json::Value = her.client.post("alerts", &greeting).unwrap();
+    her.import(&codes(1..=3, "TWO"), "").unwrap();
+    her.run(&format!("cancel {}", greeting["alert"].as_str().unwrap()));
+    her.import(&codes(4..=10, "TWO"), "").unwrap();
+    assert!(may_send_ballot(&her));
+}
+
+#[test]
+#[should_panic(expected = "open bug: newcomers-sheet-comes-first")]
+fn the_first_of_two_sheets_of_codes_may_have_only_newcomers() {
+    let her = with_waiting("{{Code}}");
+    her.import(&codes(11..=13, "TWO"), "").unwrap();
+    her.enrol("11");
+    her.import(&codes(1..=10, "TWO"), "").unwrap();
+    assert!(
+        may_send_ballot(&her),
+        "open bug: newcomers-sheet-comes-first"
+    );
+}

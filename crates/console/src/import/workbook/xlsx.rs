@@ -11,6 +11,7 @@ use super::book::{Book, MAX_SHEETS, Visitor, Wanted, damaged};
 use super::grid::Grid;
 use super::number::Format;
 use crate::import::cell::{FAULT_MARK, UNCALCULATED, UNSHOWN};
+use crate::import::cut_codes::looks_cut;
 use crate::import::table::{Table, Texts};
 use crate::import::{Error, MAX_COLUMNS, MAX_FILE_BYTES, MAX_ROWS};
 
@@ -32,8 +33,8 @@ pub struct Xlsx<'a> {
 #[derive(Default)]
 struct Shared {
     texts: Texts,
-    /// The id of each style's format.
-    styles: Vec<u32>,
+    /// The id of each style's format, and whether its cells were typed with an apostrophe before them.
+    styles: Vec<(u32, bool)>,
     formats: HashMap<u32, Format>,
     date_system: DateSystem,
     /// Set by programs that write formulas without working them out, and put 0 for each result.
@@ -213,7 +214,8 @@ impl Shared {
                         .insert(id, Format::custom(&tag.label("formatCode")?)),
                 ),
                 "xf" => {
-                    self.styles.push(id);
+                    self.styles
+                        .push((id, tag.is("quotePrefix", &["1", "true"])?));
                     (self.formats.entry(id)).or_insert_with(|| Format::built_in(id));
                 }
                 _ => {}
@@ -231,9 +233,13 @@ impl Shared {
             true => matches!(value, "" | "0"),
             false => value.is_empty() && cell.kind != "str",
         };
-        let format = self.styles.get(cell.style).map(|id| &self.formats[id]);
-        let format = format.unwrap_or(&Format::General);
-        let text = |text: Cow<'a, str>| format.show_text(&text).map_or(text, Cow::from);
+        let style = self.styles.get(cell.style);
+        let format = style.map_or(&Format::General, |it| &self.formats[&it.0]);
+        let text = |text: Cow<'a, str>| match format.show_text(&text) {
+            Some(shown) => shown.into(),
+            None if style.is_some_and(|it| it.1) && looks_cut(&text) => format!("'{text}").into(),
+            None => text,
+        };
         Ok(match &*cell.kind {
             _ if cell.has_formula && has_no_result => UNCALCULATED.into(),
             "inlineStr" => text(unescape(&cell.value.text)),

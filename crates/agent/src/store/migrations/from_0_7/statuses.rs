@@ -4,14 +4,9 @@
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::super::rows::rewrite;
-use crate::store::migrations::frozen::{IMPORT, ROLES};
+use super::super::rows::extend_roles;
 use crate::store::vault::Vault;
 
-/// An empty list is one zero. A staged slice has roles only at its end, and if it has none, nothing
-/// reads that far.
 pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
-    let add = |_, old: &[u8]| Some([old, &[0]].concat());
-    rewrite(db, vault, ROLES, add)?;
-    rewrite(db, vault, IMPORT, add)
+    extend_roles(db, vault)
 }

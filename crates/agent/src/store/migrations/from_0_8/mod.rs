@@ -11,7 +11,7 @@ mod tokens;
 use rusqlite::Transaction;
 use rusqlite_migration::HookResult;
 
-use super::whole;
+use super::{rows, whole};
 use crate::store::vault::Vault;
 
 /// A later subject reads what the earlier ones wrote.
@@ -20,5 +20,7 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     following::convert(db, vault)?;
     invitations::convert(db, vault)?;
     tokens::convert(db, vault)?;
+    // No heading is yet known as one that may differ from an earlier one.
+    rows::extend_roles(db, vault)?;
     Ok(whole::sum_up(db, vault, tally, 15)?)
 }
