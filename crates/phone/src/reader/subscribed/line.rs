@@ -17,7 +17,7 @@ use super::crowd::Crowd;
 use super::doubts::{MAY_BE_FAULTY, Teams};
 use super::patience::{ENTRY_MS, HEAD_START_MS, HELD_MS, PATIENT_MS, PROMPT_MS, RECENT_MS};
 use super::pipe::Pipe;
-use super::upload::Upload;
+use super::upload::{Probe, Upload};
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::audits::Pair;
@@ -373,10 +373,14 @@ impl Lines {
 
     /// Whether its line shows so much room that the upload should go there instead.
     pub fn outruns_upload(&self, reading: &Reading, relay: RelayId) -> bool {
-        let lag = (self.with_room(relay)).map_or((0, 0), |(_, it)| (self.lag_ms(it), it.slowest.1));
-        let yields_ms = self
-            .upload()
-            .and_then(|it| it.1.yields_ms(lag, self.left_uploads));
+        let line = self.with_room(relay).map(|it| it.1);
+        let others = self.open.values().filter(|it| it.upload.is_none());
+        let probe = Probe {
+            lag_ms: line.map_or(0, |it| self.lag_ms(it)),
+            timed_ms: line.map_or(0, |it| it.slowest.1),
+            worst_lag_ms: others.map(|it| self.lag_ms(it)).max().unwrap_or(0),
+        };
+        let yields_ms = (self.upload()).and_then(|it| it.1.yields_ms(probe, self.left_uploads));
         yields_ms.is_some_and(|ms| reading.clock.has_come(ms))
     }
 

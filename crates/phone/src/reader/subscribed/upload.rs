@@ -27,6 +27,14 @@ pub(super) struct Upload {
     pub is_overdue: bool,
 }
 
+/// What her line to another replica has shown.
+pub(super) struct Probe {
+    pub lag_ms: u64,
+    pub timed_ms: u64,
+    /// Of all such lines. One of them may have slipped through a full link.
+    pub worst_lag_ms: u64,
+}
+
 /// How long so many bytes of a question get before she looks elsewhere.
 pub(super) fn allowed_ms(bytes: usize) -> u64 {
     bytes as u64 / BYTES_A_MS
@@ -58,16 +66,21 @@ impl Upload {
         self.moved_ms + HELD_MS
     }
 
-    /// From when she would leave it for a line that had this lag at that time, having `left` so many uploads in a row.
+    /// From when she would leave it for that line, having `left` so many uploads in a row.
     ///
     /// One that has not moved may have a dead front. One that moves has had less than all its bytes so
     /// far, which bounds the rate of a link that it fills. If a second front is as slow, the link is to blame.
-    pub fn yields_ms(&self, (lag_ms, timed_ms): (u64, u64), left: usize) -> Option<u64> {
+    pub fn yields_ms(&self, probe: Probe, left: usize) -> Option<u64> {
+        let Probe {
+            lag_ms, timed_ms, ..
+        } = probe;
         let wait_ms = match (self.moves, left) {
             _ if !self.is_overdue => return None,
             (0, 0) if lag_ms <= PROMPT_MS => 0,
             (0, 0) => 4 * lag_ms,
-            (_, 0) if lag_ms <= PROMPT_MS => lag_ms * self.bytes as u64 / PROBE_BYTES,
+            (_, 0) if lag_ms <= PROMPT_MS => {
+                probe.worst_lag_ms.min(PROMPT_MS) * self.bytes as u64 / PROBE_BYTES
+            }
             // TCP may wait as long again, although the link has cleared.
             _ if lag_ms <= PROMPT_MS && timed_ms > self.moved_ms + PATIENT_MS / 2 => 0,
             _ => return None,
