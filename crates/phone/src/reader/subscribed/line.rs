@@ -4,6 +4,8 @@
 //! she keeps her place, in no more queues than it takes to have an honest replica's among them. While a
 //! majority says that it is crowded, one is enough, once a second replica has shown that it is no quicker.
 
+mod room;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::task::{Poll, ready};
@@ -17,7 +19,7 @@ use super::crowd::Crowd;
 use super::doubts::{MAY_BE_FAULTY, Teams};
 use super::patience::{ENTRY_MS, HEAD_START_MS, HELD_MS, PATIENT_MS, PROMPT_MS, RECENT_MS};
 use super::pipe::Pipe;
-use super::upload::{Probe, Upload};
+use super::upload::Upload;
 use crate::buffered::BufferedConnection;
 use crate::error::Trouble;
 use crate::reader::audits::Pair;
@@ -25,15 +27,10 @@ use crate::reader::backoff::Backoff;
 use crate::reader::batch::Batch;
 use crate::reader::connections::{says_full, timed_out};
 use crate::reader::reading::Reading;
-use crate::report::Report;
 use crate::transport::{self, Source};
 
 /// For a dial without a sign of life. A replica that comes back must be dialled again within 10 s.
 const UNREACHED_MS: u64 = 5500;
-/// Of a handshake, up to its keys.
-const ROUND_TRIPS: u64 = 4;
-/// So many uploads of a run keep it from counting as cut off. Fronts could otherwise call for them for ever.
-const REPORTED_UPLOADS: usize = 2 * (MAY_BE_FAULTY + 1);
 /// Older keys are asked for again, which also shows that the replica has room.
 const KEYS_LAST_MS: u64 = 4000;
 /// While a page is late, so long after each answer.
@@ -66,8 +63,10 @@ pub(super) struct Line {
     is_near: bool,
     /// Other requests wait behind it.
     pub upload: Option<Upload>,
-    /// The longest that it has taken for its keys or to call for her question, and when that was.
+    /// The longest that it has taken for its keys, and when that was.
     slowest: (u64, u64),
+    /// Its quickest round trip.
+    trip_ms: u64,
     has_called: bool,
     used_ms: u64,
     /// The page that it last said is still to come.
@@ -105,7 +104,7 @@ pub(super) struct Lines {
     /// Those of them that were out of room.
     full: BTreeSet<RelayId>,
     dialled_ms: u64,
-    /// The least that a handshake could take, by all that she has timed.
+    /// The least that any handshake has taken.
     quickest_ms: u64,
     /// The pair that has the question for which she now seeks a front.
     pub holders: Option<Pair>,
@@ -303,56 +302,6 @@ impl Lines {
         }
     }
 
-    pub fn upload(&self) -> Option<(LineId, &Upload)> {
-        (self.open.iter()).find_map(|(id, line)| Some((*id, line.upload.as_ref()?)))
-    }
-
-    pub fn note_overdue_upload(&mut self) {
-        let uploads = self.open.values_mut().filter_map(|it| it.upload.as_mut());
-        uploads.for_each(|it| it.is_overdue = true);
-    }
-
-    /// Its front has answered.
-    pub fn end_upload(&mut self, now_ms: u64) {
-        let upload = self.open.values_mut().find_map(|it| it.upload.take());
-        if let Some(it) = upload.filter(|it| it.is_overdue) {
-            self.pipe.uploaded(now_ms - it.began_ms);
-        }
-        self.left_uploads = 0;
-    }
-
-    /// Another is about to begin, and she has one at most.
-    pub fn leave_upload(&mut self, reading: &mut Reading) {
-        if let Some((id, _)) = self.upload() {
-            self.open.remove(&id);
-            self.left_uploads += 1;
-            reading.blame(id.source(), Trouble::Stale);
-        }
-        // An outage that is over must not use up her probes.
-        (self.uploads, self.unanswered) = (self.uploads + 1, 0);
-        self.report_upload(reading);
-    }
-
-    /// A front ticks while a slow upload moves.
-    pub fn note_tick(&mut self, reading: &Reading, id: LineId) {
-        let upload = self.open.get_mut(&id).and_then(|it| it.upload.as_mut());
-        if upload.is_some_and(|it| it.note_move(reading.now_ms())) {
-            self.report_upload(reading);
-        }
-    }
-
-    fn report_upload(&self, reading: &Reading) {
-        if self.uploads <= REPORTED_UPLOADS {
-            reading.report(Report::Uploading);
-        }
-    }
-
-    /// It took so long to say that it lacks her question.
-    pub fn note_call(&mut self, id: LineId, took_ms: u64) {
-        self.quickest_ms = self.quickest_ms.min(ROUND_TRIPS * took_ms);
-        self.open.entry(id).and_modify(|it| it.has_called = true);
-    }
-
     pub fn end_sharing(&mut self, id: LineId, sharing: SharingNumber) {
         let Some(line) = self.open.get_mut(&id) else {
             return;
@@ -365,72 +314,6 @@ impl Lines {
                 false => line.upload = None,
             }
         }
-    }
-
-    fn lag_ms(&self, line: &Line) -> u64 {
-        line.slowest.0.saturating_sub(self.quickest_ms)
-    }
-
-    /// Whether its line shows so much room that the upload should go there instead.
-    pub fn outruns_upload(&self, reading: &Reading, relay: RelayId) -> bool {
-        let line = self.with_room(relay).map(|it| it.1);
-        let others = self.open.values().filter(|it| it.upload.is_none());
-        let probe = Probe {
-            lag_ms: line.map_or(0, |it| self.lag_ms(it)),
-            timed_ms: line.map_or(0, |it| it.slowest.1),
-            worst_lag_ms: others.map(|it| self.lag_ms(it)).max().unwrap_or(0),
-        };
-        let yields_ms = (self.upload()).and_then(|it| it.1.yields_ms(probe, self.left_uploads));
-        yields_ms.is_some_and(|ms| reading.clock.has_come(ms))
-    }
-
-    pub fn crawls(&self, reading: &Reading, relay: RelayId) -> bool {
-        self.with_room(relay).is_some_and(|(_, line)| {
-            self.lag_ms(line) > PROMPT_MS && !reading.clock.has_come(line.slowest.1 + PATIENT_MS)
-        })
-    }
-
-    /// How many replicas have lately answered, but only at a crawl.
-    fn crawlers(&self, reading: &Reading) -> usize {
-        let is_recent = |it: &&u64| !reading.clock.has_come(**it + 2 * HELD_MS);
-        self.crawled_ms.values().filter(is_recent).count()
-    }
-
-    fn note_crawlers(&mut self, now_ms: u64) {
-        for (id, line) in &self.open {
-            if line.upload.as_ref().is_some_and(|it| it.is_overdue) {
-                self.crawled_ms.insert(id.0, now_ms);
-            } else if self.lag_ms(line) > PROMPT_MS {
-                let at_ms = self.crawled_ms.entry(id.0).or_default();
-                *at_ms = line.slowest.1.max(*at_ms);
-            }
-        }
-    }
-
-    /// On a full link every handshake takes from an upload. So once a line has crawled, she tries as many others as
-    /// it takes to find an honest one beside two that are dead, and then keeps what she has.
-    fn may_probe(&self, reading: &Reading) -> bool {
-        let is_uploading = self.upload().is_some();
-        let shows_no_room = |it: &&Line| {
-            it.answered.is_none() || self.lag_ms(it) > PROMPT_MS || is_uploading && it.has_called
-        };
-        let lines = Vec::from_iter(self.open.values().filter(shows_no_room));
-        let answered = lines.iter().filter(|it| it.answered.is_some()).count();
-        (answered <= MAY_BE_FAULTY
-            && lines.len() + self.timeouts + self.unanswered <= MAY_BE_FAULTY + 1)
-            || self.crawlers(reading) == 0
-            || self.open.values().all(|it| it.connection.heard_ms == 0)
-            || reading.clock.has_come(self.dialled_ms + HELD_MS)
-    }
-
-    /// Whether her link seems to be full, or has lately. One liar cannot make it seem so.
-    pub fn is_full(&self, reading: &Reading) -> bool {
-        self.crawlers(reading) > 1
-    }
-
-    /// Whether it has no room for what can wait.
-    pub fn is_strained(&self, reading: &Reading) -> bool {
-        self.upload().is_some() || self.is_full(reading)
     }
 
     /// How many replicas make the phone wait.
@@ -672,6 +555,7 @@ impl Lines {
             is_near: false,
             upload: None,
             slowest: (0, 0),
+            trip_ms: u64::MAX,
             has_called: false,
             used_ms: reading.now_ms(),
             next: 0,
@@ -695,9 +579,11 @@ impl Lines {
             let now_ms = reading.now_ms();
             let took_ms =
                 (line.asked_ms.take()).map_or(0, |asked_ms| now_ms - asked_ms.max(line.told_ms));
-            let round_trips = line.answered.map_or(1, |_| ROUND_TRIPS);
             let trips_ms = took_ms.min(now_ms - line.connection.excused_ms);
-            self.quickest_ms = self.quickest_ms.min(round_trips * trips_ms);
+            match line.answered {
+                None => self.quickest_ms = self.quickest_ms.min(trips_ms),
+                Some(_) => line.trip_ms = line.trip_ms.min(trips_ms),
+            }
             line.slowest = line.slowest.max((trips_ms, now_ms));
             (line.keys, line.answered) = (keys, Some((now_ms, took_ms)));
             (line.is_outdated, line.used_ms) = (false, now_ms);
