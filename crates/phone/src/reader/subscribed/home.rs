@@ -69,7 +69,8 @@ impl Home {
             self.away.get_or_insert_with(|| Away::new(reading));
             return;
         }
-        if was_seeking {
+        // Dials that her own upload crowded out are nobody's fault either.
+        if was_seeking || self.pair.is_none() {
             (pair.into_iter()).for_each(|it| reading.order.pardon(Source::Relay(it)));
         }
         (self.pair, self.away) = (Some(pair), None);

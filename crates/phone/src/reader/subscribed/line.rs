@@ -630,7 +630,7 @@ impl Lines {
                 0 => self.unanswered += 1,
                 _ => self.timeouts += 1,
             }
-            if line.connection.heard_ms > 0 && has_timed_out {
+            if line.connection.heard_ms > 0 && has_timed_out && self.upload().is_none() {
                 reading.order.note_silence(id.source());
             }
             reading.blame(id.source(), trouble);

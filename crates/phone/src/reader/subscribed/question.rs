@@ -13,6 +13,7 @@ use rand::rngs::SysRng;
 
 use super::doubts::MAY_BE_FAULTY;
 use super::home::Home;
+use crate::reader::audits::Pair;
 use crate::reader::reading::Reading;
 
 /// A question links her visits. Phones must not all make a new one at once.
@@ -62,6 +63,11 @@ impl Question {
 
     pub fn note_call(&mut self, front: RelayId) {
         self.called_by.insert(front);
+    }
+
+    /// These have answered it, so they have it even if one has called for it.
+    pub fn note_held(&mut self, pair: Pair) {
+        self.called_by.retain(|it| !pair.contains(it));
     }
 
     pub fn is_called_by(&self, front: RelayId) -> bool {

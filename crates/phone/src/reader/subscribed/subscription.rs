@@ -127,6 +127,7 @@ impl Subscription {
                 && let Some(pair) = attempt.asking.pair()
                 && let Some(line) = relays.lines.open.get(&attempt.legs[leg].line)
             {
+                question.note_held(pair);
                 question.home.note_served(reading, pair, line);
             }
             let others = (self.attempts.iter_mut().enumerate()).filter(|it| it.0 != place);

@@ -173,8 +173,11 @@ fn new_pages_do_not_wait_behind_a_backlog_on_a_thin_link() {
 fn her_question_goes_once_over_a_link_that_it_fills() {
     read_encrypted();
     for (organizers, bytes_per_s) in [(1, 1000), (1, 4000), (3, 8000), (5, 16_000)] {
-        let world = with_pages(organizers, 20);
+        let world = with_pages(organizers, 30);
         let mut trial = behind_link(&world, bytes_per_s);
+        // Her partner has called for it too, if that was her probe.
+        let [front, _] = first_pair(&world, 0);
+        trial.suffer(front, Fault::Dead, BEGINS_MS + 80_000..u64::MAX);
         trial.link.bytes_per_s = None;
         trial.run_to_the_last_page(&world);
         trial.assert_has_all_once(&world);
