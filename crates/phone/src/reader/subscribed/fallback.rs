@@ -5,9 +5,9 @@
 
 use lantern_subscription::encrypted::Cost;
 
-use super::leg::URGENT_PAGES;
 use super::line::Lines;
 use super::patience::PATIENT_MS;
+use super::pipe::URGENT_PAGES;
 use crate::reader::reading::Reading;
 use lantern_protocol::DAY_MS;
 

@@ -9,13 +9,12 @@ use lantern_subscription::frames::{
 };
 
 use super::line::{Line, LineId};
+use super::pipe::URGENT_PAGES;
 use crate::error::Trouble;
 use crate::reader::reading::Reading;
 
 /// Before the phone asks again for what stopped short.
 pub(super) const AGAIN_MS: u64 = 400;
-/// Replicas keep so many of the newest pages in memory. Older ones may have to wait for a scan.
-pub(in crate::reader) const URGENT_PAGES: u64 = 32;
 
 /// The pages that a subscription is to bring.
 #[derive(Default)]

@@ -47,8 +47,8 @@ mod versions;
 mod vigil;
 
 pub(super) use doubts::MAY_BE_FAULTY;
-pub(super) use leg::URGENT_PAGES;
 pub(super) use patience::PATIENT_MS;
+pub(super) use pipe::URGENT_PAGES;
 pub(super) use relays::{Claim, Claimant};
 pub(super) use subscriber::Subscriber;
 pub(super) use vigil::Vigil;

@@ -3,8 +3,8 @@
 //! A front sends all of a fetch at once, so the time from its first byte to its last is the link's
 //! alone, however long the scan had to wait.
 
-use super::leg::URGENT_PAGES;
-
+/// Replicas keep so many of the newest pages in memory. Older ones may have to wait for a scan.
+pub(in crate::reader) const URGENT_PAGES: u64 = 32;
 /// What a new page may wait behind the backlog.
 const AHEAD_MS: u64 = 2000;
 /// Fewer pages take too few packets to time, unless the link is very thin.
