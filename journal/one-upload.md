@@ -37,3 +37,24 @@ A sharing has one of five standings in place of three flags. Waits that no relay
 - **That her old line was useless after a cut.** The relay's next retransmission revives it, with no handshake. She used to close it after 10 s.
 - **That uploads were only about getting in.** Once in, she asked for her backlog, found it late, and took her question to a second pair. On a full link she now stays.
 - **That a small first fetch was harmless.** Four pages were too few to time, so her fetches never grew, and that made the backlog late too.
+
+## Results
+
+These are real processes on a busy machine, with 600 phones behind each shared link.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Opened together, on an uplink that needs 84 s | 340 served after 205 s, at 103 kB each | All after 140 to 160 s, at about 65 kB each. That is 30 kB a minute |
+| That link at half the rate, cut for 15 s | Full for 160 s | Full for about 45 s. Alerts were in time again after a minute, in three runs of three |
+| A one-off run with five organizers on 128 kbit/s | No alert | 12 s, of which her question takes 10 |
+| An alert just after a join, on that link | 31 s | Under 1 s |
+| An alert that is saved as she returns to a backlog, on 64 kbit/s | Up to 53 s | 8.4 s |
+| Sent by each phone after a restart of all relays | 5.9 kB | 4.9 kB |
+| A round trip of 900 ms, beside two silent replicas | Up to 11.6 s | 9.8 s, in one run |
+
+## What is left
+
+- **The full link still carries a third that is wasted.** Small packets pass a full queue and large ones do not, so a phone that no replica has answered cannot tell it from hung machines. She must dial those every 5.5 s to keep the 10 s.
+- A front that swallows her question costs her a second upload, so she then sends more than 60 kB.
+- A browser cannot reset a WebSocket, and shows nothing of its handshake. So it sees room more readily, though it too leaves only once. No crowd of browsers has been tried.
+- The subscriber has 39 time constants where it had 55. Most of the rest follow from what a relay promises, or from how long a doubt lasts.
