@@ -42,6 +42,9 @@ Two earlier restarts on one core gave 0.85 and 0.66 for opening, and 0.89 and 0.
 The CRC covers the question's name, bucket and layout, so a file serves only what it was hashed for. A file without one, such as those of 0.8.0, is hashed.
 It was first appended to the file, which broke tools that take a question's length from its file. It is now an extended attribute.
 
+Six relays with 6,000 phones were upgraded from 0.8.0, and later restarted again. Before each start, a tenth of their files were cut short or had a bit flipped. No alert was late, lost or wrong.
+The upgrade rewrote none of the sound files, and phones replaced 1,201 of the 1,203 damaged ones.
+
 | Set aside | Why |
 | --- | --- |
 | Storing the decoded form | It saves 16 µs, and reads 22 kB more. That takes a disk of 1 GB/s longer, and a city's restart would read 5 GB in place of 3.2. Not built |
