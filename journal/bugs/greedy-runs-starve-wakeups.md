@@ -1,12 +1,17 @@
-# Open: one address's encrypted fetches can hold up everybody's
+# One address's encrypted fetches could hold up everybody's
 
 **Found by** a model that tested the relays.
 
-**How it shows.** One address asks a question of 16 slots on 16 connections, and fetches the same 64 old pages again and again. On relays with 20 Mbit/s, phones that had missed over four pages had no alert after 40 s. Connected phones still got new pages.
+**How it showed.** One address asked a question of 16 slots on 16 connections, and fetched the same 64 old pages again and again. On relays with 20 Mbit/s, phones that had missed over four pages had no alert after 40 s. Connected phones still got new pages.
 
-**Cause.** `Front::begin_fetches` limits light scans to half a second of the uplink, and encrypted ones only by memory. Fetches of the same pages also ride along outside a network's limit.
-All their answers wait in the pacer's one queue for backlog, with other phones' recent pages behind them.
+**Cause.** All fetched answers waited in the pacer's one queue, with other phones' recent pages behind them. While 2 MiB waited there, the threads that answer fetches also stopped, for everybody.
 
-**Untried cure.** Size the window of encrypted scans by the uplink. Let networks take turns in the pacer, and send recent fetches before scans.
+**Fix.** [Networks take turns in that queue, by bytes.](../a-door-that-keeps-up.md#the-uplink) A network counts for only a sixteenth of what stops the threads.
+On real relays beside that address, a phone that opens has her alert in under a second.
 
-**Test.** `one_network_cannot_queue_more_answers_than_the_uplink_carries_in_10_s`, which is expected to fail. One round of such fetches queues 23 s of an uplink of 2 Mbit/s. The test has no pacer, so only the first cure would show in it.
+**Cost.** One network's answers can now fill their part of a front's memory, which is about 500 MB, before its fetches are refused.
+
+**Test.** `one_networks_fetches_hold_up_neither_anothers_nor_the_work_on_them`. It replaces an expected failure that had no pacer, and so could pass only if the front limited how much a network may queue.
+
+**A trap.** The tester's script sends random bytes as a question. Since fronts offer partners the hash first, they must write such a question out again, which fails, so the script passed without fetching anything.
+We reran it with a question that a phone could have made.
