@@ -213,7 +213,9 @@ These ten explain today's design, in the order in which to read them.
 | [What a page takes of a front, and how it sheds load](a-fronts-time.md) | 0.8.0 | Stands |
 | [Room for questions in a new layout, and beside dead relays](room-for-questions.md) | Not yet released | Stands |
 | [What a returning crowd costs](returning-crowds.md) | 0.8.0 | Stands |
-| [Crowds at the door: why 300,000 phones collapsed the relays, and the queue that answers it](crowds-at-the-door.md) | 0.8.0 | Stands |
+| [A door that keeps up, and sharing the uplink](a-door-that-keeps-up.md) | Not yet released | Stands |
+| [What a return costs](what-a-return-costs.md) | Not yet released | Stands |
+| [Crowds at the door: why 300,000 phones collapsed the relays, and the queue that answers it](crowds-at-the-door.md) | 0.8.0 | In part: [a-door-that-keeps-up](a-door-that-keeps-up.md) |
 | [Retiring the reads by digest](retiring-digest-reads.md) | 0.6.0 | Stands |
 | [Deadlines and queues at the light pace](deadlines-and-queues.md) | 0.7.0 | In part: [crowds-at-the-door](crowds-at-the-door.md) |
 | [Light reads by digest](light-reads.md) | 0.1.0 | Replaced: [retiring-digest-reads](retiring-digest-reads.md) |

@@ -49,6 +49,8 @@ Each row is one run, and adds to the one above. Several changes landed between t
 The second and third rows' builds were incremental, which slows the products. There is a cliff at about 16 s: a phone that comes later has missed over four pages, and must fetch them, which gets no time until the crowd is in.
 The third row crossed it. Uploads played no part in any row: relays passed under 50 MB to their partners, where 18,000 uploads are 455.
 
+**The target is not met.** That last build was run again with the host busier, and had 1,425 and 582 late, the worst after 18 and 15 s. A return of 565 µs just fits 13 s of the core, so any slower sitting misses it.
+
 ## The heap
 
 Allocation and page faults were 15 to 20% of the core. glibc grows a thread's heap by only what is asked for, so each question cost an `mprotect`. We gave two relays each a variant, on the one core in one run.

@@ -104,3 +104,8 @@ The default reads make the storm far worse, since each returning phone's questio
 the worst by 57 s. With light reads under 1% were. That was before phones [went back to the pair that holds their question](../going-back-to-her-pair.md), and it has not been measured since.
 
 `a_crowd_that_reads_encrypted_is_current_within_15_s_of_starved_relays_restarting` is expected to fail. It charges relays only for handshakes, so it shows that the storm has these phones too, and not that it is worse.
+
+## The sixth attempt
+
+[A return now costs under a third](../what-a-return-costs.md), and [the door keeps up](../a-door-that-keeps-up.md). The same 18,000 phones are back in 13 to 21 s, by how busy the host is, where 13 would do.
+The two expected failures stay, since they fix a handshake's cost at a figure that no order of service can meet.
