@@ -10,4 +10,4 @@
 
 **Cost.** Phones of 0.8.0 still show it twice. Two different versions whose ids collide are taken for one in one case of 256.
 
-**Test.** `a_copy_that_a_restored_agent_sends_again_in_another_language_is_a_repeat`.
+**Tests.** `a_copy_that_a_restored_agent_sends_again_in_another_language_is_a_repeat` for the phone, and `a_correction_that_is_copied_again_in_another_language_keeps_what_phones_know_it_by` for the agent.

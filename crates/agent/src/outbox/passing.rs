@@ -34,7 +34,7 @@ impl Checker<'_> {
             (false, None) if submission.edits.is_some() => "followers may have passed an earlier version on, so its corrections are passed on too; keep the mark, or cancel this and write a new alert",
             // To guess would leak a private note, or leave their members with the wrong text.
             (false, None) if travels.with_followers == Held::Perhaps => {
-                let reason = "no receipt shows whether followers have that alert, which is marked to be passed on; mark this correction too, or cancel that alert and write a new one";
+                let reason = "no receipt shows whether followers have that alert, which is marked to be passed on; mark this correction too, or write a new alert, and cancel that one if it is still being sent";
                 return Err(Error::Conflict(reason.into()));
             }
             _ => {

@@ -30,6 +30,8 @@ pub struct Decided {
     pub reviewed_ms: Option<u64>,
     /// Her rule's group has been empty.
     pub had_nobody: bool,
+    /// The series that a restored agent has passed on while it may have known of nobody who had them.
+    pub unrecorded: BTreeSet<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -118,8 +120,17 @@ impl Ledger {
         let with_members = self.is_with_members(follower, source.series);
         let reviewed_ms = self.followers[&follower].decided.reviewed_ms;
         // The lost computer may have sent a version to her rule's group.
-        let may_be_with_group = (self.may_have_come(follower, source.series))
-            .any(|it| reviewed_ms >= Some(it.1.written_ms));
+        let is_unrecorded = with_members != Fact::Sure
+            && (self.may_have_come(follower, source.series))
+                .any(|it| reviewed_ms >= Some(it.1.written_ms));
+        let unrecorded = &mut self
+            .followers
+            .get_mut(&follower)
+            .unwrap()
+            .decided
+            .unrecorded;
+        unrecorded.extend(is_unrecorded.then_some(source.series));
+        let may_be_with_group = unrecorded.contains(&source.series);
         let (due_until_ms, may_go_until_ms) = self.term_of_copy(follower, original);
         let index = (self.sent_by(follower, original)).unwrap_or(self.versions.len());
         if index == self.versions.len() {

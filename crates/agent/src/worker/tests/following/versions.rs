@@ -406,6 +406,31 @@ fn restore_and_read(bench: &mut Bench, backup: &[u8], versions: &[u16]) {
 }
 
 #[test]
+fn a_correction_that_is_copied_again_in_another_language_keeps_what_phones_know_it_by() {
+    let mut bench = bench(3, Rule::default());
+    bench.reads(0, 0);
+    bench.drain();
+    let backup = bench.backup().unwrap();
+    let mut her = person(0, 3, "North");
+    her.fields = person(1, 3, "North").fields;
+    bench.worker().upsert(vec![steps::same(her)]).unwrap();
+    bench.reads(0, 1);
+    bench.drain();
+
+    restore_and_read(&mut bench, &backup, &[1]);
+    assert_eq!(bench.texts("0"), ["en 0.0", "es 0.1", "en 0.1"]);
+    let [first, again] = [1, 2].map(|nth| {
+        let it = &bench.phones["0"].inbox[nth];
+        assert!(matches!(
+            it.passing,
+            lantern_notification::Passing::PassedOn(_)
+        ));
+        (it.id, it.revision.unwrap() as u8)
+    });
+    assert_eq!(first, again);
+}
+
+#[test]
 fn her_lost_correction_of_the_desks_newest_text_stands_when_that_is_copied_again() {
     for has_copy_gone in [true, false] {
         let mut bench = bench(1, Rule::default());
