@@ -16,22 +16,15 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [A leave posts several codes at once (partly fixed)](leave-posts-in-a-burst.md)
 - [A reboot before the first run shows the day of her slip (partly fixed)](slip-date-shows-after-reboot.md)
 - [A stolen store opens replies of any age](old-replies-open-to-a-thief.md)
-- [Two columns that give the same groups are confused](columns-share-groups.md)
 - [Nobody is told of a leave that every relay discards](discarded-leave-goes-unnoticed.md)
-- [An export waits in a temporary file that is not encrypted](export-spooled-in-the-clear.md)
-- [A join or leave that fails still changes the phone's settings](failed-join-turns-posting-on.md)
 - [An agent can act on a second answer while an old first one is out of reach](old-code-has-too-few-copies.md)
 - [An opt-out from release 0.3.0 is missed under other capitals](old-opt-out-in-other-capitals.md)
-- [An answer that names one date opts out everyone with a date](one-date-opts-out-all.md)
-- [The second of two sheets of new codes makes the first one's count as old](second-sheet-outdates-first.md)
 
 ### Corrections, edits and scheduled alerts
 
 - [A scheduled alert starts early when all clocks are ahead together](early-start-by-clocks-ahead.md)
 - [A wrong clock still dates an offline correction if no relay tells of the other copy](unheard-copy-wrong-clock.md)
 - [Smaller faults of the console](console-smaller-gaps.md)
-- [A correction takes the mark of a version that was queued and never left](queued-mark-is-inherited.md)
-- [A renamed language changes which text other organizers' members get](renamed-language-misleads-followers.md)
 - [A version with the id of one that she had deleted was dropped](same-id-as-deleted.md)
 
 ### The agent: sending
@@ -42,11 +35,9 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [An agent reads a whole mailing before it sends](slow-start-in-a-mailing.md)
 - [At a budget's floor, an agent saves nothing for over 45 s (partly fixed)](stall-at-the-floor.md)
 - [A very thin link publishes nothing (partly fixed)](very-thin-link.md)
-- [`lantern org` exits with 0 when its output is closed](broken-pipe-passes-for-success.md)
 - [An agent with a round trip of over 2 s sends nothing](long-round-trip-sends-nothing.md)
 - [An agent that has lost its last receipts misses a rollback](lost-receipts-hide-a-rollback.md)
 - [A repair takes back alerts that it did not touch](repair-unsaves-delivered.md)
-- [A repeat can call a recipient unknown](repeat-calls-removed-unknown.md)
 
 ### Backups, restores and handovers
 
@@ -56,11 +47,9 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [A correction misses someone whom only the other copy had in the audience](other-copys-audience.md)
 - [An ordinary alert waits behind the notices of a restore](alert-waits-behind-notices.md)
 - [A crash can leave an empty backup or key on a FAT stick](crash-leaves-empty-file.md)
-- [A correction that a restore lost outranks the desk's (open)](lost-correction-outranks-desk.md)
 - [A new device key does not stop a thief from reading a desk's alerts](new-key-keeps-followers-secrets.md)
-- [After a restore, a copy that goes again to only some hides the others who have it (open)](remade-copy-ends-doubt.md)
 - [An old enrolment that a restore forgets gets no warning](restore-forgets-member-unwarned.md)
-- [`PUT /settings` clears a setting that it does not name](settings-put-clears-the-other.md)
+- [A restored agent passes on the correction of an alert that she had stopped](restore-forgets-her-drop.md)
 
 ### Phones: reading and showing alerts
 
@@ -71,28 +60,21 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [A phone says CUT OFF while its shard is only slow](slow-shard-says-cut-off.md)
 - [Two fronts that dawdle in turn make an old backlog late](two-dawdlers.md)
 - [After a repair that voids pages, every phone says `UNCONFIRMED`](unconfirmed-after-repair.md)
-- [Her answer can be taken for weaker terms than she read](answer-names-no-terms.md)
 - [Smaller faults of the app's screens and notifications](app-hides-or-overdoes.md)
 - [The app's default reads depend on WebSockets](app-needs-websockets.md)
 - [A closed app can lose its wake-ups, and tells nobody](closed-app-goes-deaf.md)
 - [After a crash, a phone's `Page` events skip pages](crash-skips-page-events.md)
-- ["Delete all for Cara" takes alerts that were for Eli too](delete-all-takes-housemates.md)
-- [A choice of whole reads at the whole pace is forgotten](early-choice-of-whole-reads-forgotten.md)
-- [A phone says too late that it is cut off when pages have just become faster](faster-pace-delays-cut-off.md)
 - [Replaced relays that reach no present one can make a phone current](former-relays-pass-for-current.md)
 - [Beside a frozen tab, a notification may stay for good, since its fix is unproved](frozen-tab-strands-notification.md)
-- [Killed runs that carry under 160 pages reach no old alert (open)](killed-within-the-lookback.md)
 - [A late audit finds the keys of withheld alerts erased](late-audit-finds-keys-erased.md)
-- [A member of many organizers takes more data than she agreed to](many-organizers-exceed-agreed-data.md)
-- [A number that is written in pairs takes the next two digits](number-takes-next-pair.md)
 - [A new phone got nothing while no pair could answer (partly fixed)](operator-new-phone-never-falls-back.md)
-- [On a thin link a light reader's new alerts waited behind her backlog](phone-backlog-delays-new-alerts.md)
-- [On a slow uplink a one-off run gets no alert (open)](phone-once-starves-on-thin-uplink.md)
 - [In a small federation, most replicas see a new phone's address](small-federation-sees-address.md)
-- [A used or withdrawn link says "Joining…" for ever](spent-link-says-joining.md)
 - [Two lying relays can withhold an alert from an encrypted reader](two-liars-withhold-an-alert.md)
 - [What a wake-up costs and shows](wake-ups-cost-and-show.md)
 - [One wrong answer costs a phone up to 32 whole pages](wrong-voucher-costs-a-run.md)
+- [The newcomers of a second column's first sheet also count under the first column](first-helpers-count-as-residents.md)
+- [New codes count as old if their sheet has only newcomers and comes first](newcomers-sheet-comes-first.md)
+- [On some limited hosts, her offers still show a surge](offers-show-a-surge.md)
 
 ### Phones: clocks
 
@@ -110,18 +92,11 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [Phones behind a few addresses overfill the links, and the pace stays](few-addresses-overfill.md)
 - [One address can lower the pace while relays are down](one-address-lowers-pace.md)
 - [A relay admits more encrypted readers than it has time for](crowd-overshoots-a-relay.md)
-- [Phones that are opened together choke a link that they share (open)](crowd-shared-link-chokes.md)
-- [A short cut keeps a shared link full for minutes (open)](crowd-shared-link-outage-lasts.md)
 - [Some crowds are not told to wait](crowd-without-notices.md)
-- [A question that the disk had no time for is never stored](dropped-question-stays-unstored.md)
 - [Anyone on her path can tell a phone that a relay is full](forged-notice-turns-away.md)
-- [One address's encrypted fetches can hold up everybody's](greedy-runs-starve-wakeups.md)
-- [A new layout fills the relays' memory for questions](new-layout-fills-question-memory.md)
 - [A relay that is short of time makes a morning's backlogs lose whole turns](slow-scan-loses-turns.md)
 - [Strangers can keep the scan of old pages behind](strangers-hold-scans-back.md)
 - [Strangers on many networks can keep newcomers waiting](strangers-stall-the-door.md)
-- [Four relays of six have no room for all questions](two-dead-relays-fill-question-memory.md)
-- [One address's uploads can stop every fetch](uploads-starve-fetches.md)
 
 ### Replication: leaders, disks and liars
 
@@ -263,6 +238,11 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A refusal in a list counted as consent](refusal-counts-as-consent.md)
 - [Someone who opted out and was removed could return under a new id](removed-leaver-returns.md)
 - [A rule or a token lost its group without a question](rules-and-tokens-lose-their-groups.md)
+- [Two columns that give the same groups were confused](columns-share-groups.md)
+- [An export waited in a temporary file that was not encrypted](export-spooled-in-the-clear.md)
+- [A join or leave that failed still changed the phone's settings](failed-join-turns-posting-on.md)
+- [An answer that named one date opted out everyone with a date](one-date-opts-out-all.md)
+- [The second of two sheets of new codes made the first one's count as old](second-sheet-outdates-first.md)
 
 ### Corrections, edits and scheduled alerts
 
@@ -358,6 +338,10 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A thief's alert was booked to the desk's new key](thief-booked-to-new-key.md)
 - [A copy that reached nobody counted as one that had gone](unsent-copy-counts-as-gone.md)
 - [A follower that woke up sent a revoked desk's alert](woken-follower-sends-revoked.md)
+- [An edit of a renamed language left followers the old text](edit-splits-renamed-language.md)
+- [A correction took the mark of a version that was queued and never left](queued-mark-is-inherited.md)
+- [Two renamings could send a text for staff to followers](renamed-field-carries-staff-text.md)
+- [A renamed language changed which text other organizers' members got](renamed-language-misleads-followers.md)
 
 ### The console
 
@@ -442,6 +426,8 @@ These were fixed, or went with the design that had them. An entry may still call
 - [Beside a slow leader, or behind one slow path, an agent saved nothing](slow-relay-starves-thin-agent.md)
 - [An agent stayed slow long after a stall](thin-after-a-stall.md)
 - [On a busy host, public pages showed who sent](busy-host-shows-who-sends.md)
+- [`lantern org` exited with 0 when its output was closed](broken-pipe-passes-for-success.md)
+- [A repeat could call a recipient unknown](repeat-calls-removed-unknown.md)
 
 ### The agent: its store and clock
 
@@ -519,6 +505,9 @@ These were fixed, or went with the design that had them. An entry may still call
 - [After a backup from a full disk, a corrected text came back as the last word](unnoted-backup.md)
 - [An unrelated change to the directory held a successor's scheduled alert](void-plan-holds-alerts.md)
 - [After a handover was withdrawn and made again, the successor sent a cancelled alert unasked](withdrawn-handover.md)
+- [A correction that a restore lost outranked the desk's](lost-correction-outranks-desk.md)
+- [After a restore, a copy that went again to only some hid the others who had it](remade-copy-ends-doubt.md)
+- [`PUT /settings` cleared a setting that it did not name](settings-put-clears-the-other.md)
 
 ### Phones: reading and showing alerts
 
@@ -637,6 +626,23 @@ These were fixed, or went with the design that had them. An entry may still call
 - [A tap dialled a wrong number, or opened another page](range-is-dialled.md)
 - [A version that was signed and not published cut phones off](record-unpublished-version-cuts-off.md)
 - [Five places where the app or the console said too little, or the wrong thing](screens-that-said-too-little.md)
+- [Her answer could be taken for weaker terms than she read](answer-names-no-terms.md)
+- [Any excuse let two liars stall an audit for 4,800 pages](any-excuse-stalled-an-audit.md)
+- [Real long codes in a workbook were refused, even with an apostrophe](apostrophe-in-workbook-ignored.md)
+- ["Delete all for Cara" took alerts that were for Eli too](delete-all-takes-housemates.md)
+- [A choice of whole reads at the whole pace was forgotten](early-choice-of-whole-reads-forgotten.md)
+- [An exported workbook escaped text that needed no escape](export-escapes-plain-underscore.md)
+- [A phone said too late that it was cut off when pages had just become faster](faster-pace-delays-cut-off.md)
+- [Killed runs that carried under 160 pages reached no old alert](killed-within-the-lookback.md)
+- [A member of many organizers took more data than she agreed to](many-organizers-exceed-agreed-data.md)
+- [A code that was mended for one vote went in the next](mended-code-goes-in-next-vote.md)
+- [A number that was written in pairs took the next two digits](number-takes-next-pair.md)
+- [On a thin link a light reader's new alerts waited behind her backlog](phone-backlog-delays-new-alerts.md)
+- [On a slow uplink a one-off run got no alert](phone-once-starves-on-thin-uplink.md)
+- [After a restore, a desk's old correction was shown again and replaced a later one](raised-copy-shows-again.md)
+- [Three slips with two columns of the same groups](shared-columns-keep-old-groups.md)
+- [After a pause, an agent offered what had expired or been revoked meanwhile](short-pause-offers-revoked-copy.md)
+- [A used or withdrawn link said "Joining…" for ever](spent-link-says-joining.md)
 
 ### Phones: clocks
 
@@ -706,6 +712,13 @@ These were fixed, or went with the design that had them. An entry may still call
 - [After a restart, phones uploaded questions that relays had on disk](crowd-restart-uploads-again.md)
 - [A rolling restart drove phones to the last relay](crowd-rolling-restart-herds-phones.md)
 - [A relay's link to itself was made only once](own-link-made-once.md)
+- [Phones that were opened together choked a link that they shared](crowd-shared-link-chokes.md)
+- [A short cut kept a shared link full for minutes](crowd-shared-link-outage-lasts.md)
+- [A question that the disk had no time for was never stored](dropped-question-stays-unstored.md)
+- [One address's encrypted fetches could hold up everybody's](greedy-runs-starve-wakeups.md)
+- [A new layout filled the relays' memory for questions](new-layout-fills-question-memory.md)
+- [Four relays of six had no room for all questions](two-dead-relays-fill-question-memory.md)
+- [One address's uploads could stop every fetch](uploads-starve-fetches.md)
 
 ### Light reads, which subscriptions replaced
 
