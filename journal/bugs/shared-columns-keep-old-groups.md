@@ -10,6 +10,14 @@
 
 Asking at the first sheet was simpler, but would stop two lists of different people that only name their column differently.
 
-**Cost.** The roles gain a list, which the step from 0.8.0 adds. Someone whom the first sheet with the new heading lacks keeps her copy under the old one, until it is cleared. [The first sheet's volunteers](first-helpers-count-as-residents.md) still count as residents.
+**What the first fix missed.** It took over the copies once, for the people in that sheet. Trying variants showed that these still ended in wrong groups:
+
+- Someone whom that sheet lacked stayed in her old block when she moved later. So did everyone once the old heading came back.
+- A second column that came after a retitling was parted from the old heading only, so the next `Building` sheet took helpers out of their groups.
+- An edit that changed a copy and anything else about her groups left her in the copy's old group.
+
+The roles now remember which headings are titles of one column. A copy under one title is her value under all, and holds no group against the others. Forgetting the old heading instead would have needed every copy rewritten, and would have broken drafts that merge it.
+
+**Cost.** The roles gain two lists, which the step from 0.8.0 adds. A new heading is refused if its sheet lacks two columns that it could stand for, unless she keeps groups.
 
 **Tests.** The last ones in `crates/cli/tests/regressions/import/shared_groups.rs`.

@@ -18,10 +18,11 @@ impl Roles {
         self.copying().any(|it| it.0 == key) && self.copying().any(|it| it.0 != key)
     }
 
-    /// Whether her copy under a heading other than this one names the group.
+    /// Whether her copy under another column's heading names the group.
     pub fn is_held_elsewhere(&self, person: &Person, key: &str, group: &str) -> bool {
         self.copying().any(|it| it.0 == key)
-            && (self.copying()).any(|it| it.0 != key && names(field(person, it.0), group))
+            && (self.copying())
+                .any(|it| !self.titles.are_one(key, it.0) && names(field(person, it.0), group))
     }
 
     /// The groups that she is in by the heading with this key.
@@ -42,7 +43,9 @@ impl Roles {
         is_given: impl Fn(&str) -> bool,
     ) {
         for (key, _) in self.copying() {
-            if is_given(key) || !field(before, key).is_empty() || !field(after, key).is_empty() {
+            let has_value =
+                |it| is_given(it) || !field(before, it).is_empty() || !field(after, it).is_empty();
+            if self.titles.others(key).chain([key]).any(has_value) {
                 continue;
             }
             let mut hers = self.groups_under(before, key);
@@ -53,8 +56,8 @@ impl Roles {
         }
     }
 
-    /// For details that are put in place of hers. She leaves the groups of a copy that is cleared, or that no longer
-    /// names groups. Leaving a copy out clears it only if the writer `has_read` it.
+    /// For details that are put in place of hers. Her groups follow each copy that is changed or cleared, whatever
+    /// else changes. Leaving a copy out clears it only if the writer `has_read` it.
     pub(super) fn follow_cleared(&self, before: &Person, after: &mut Person, has_read: bool) {
         let keys = Vec::from_iter(
             self.copying()
@@ -69,9 +72,10 @@ impl Roles {
         }
         for key in keys {
             let copy = field(after, key).to_owned();
-            if copy.split(SEPARATORS).all(|it| self.is_given(it)) {
+            if copy == field(before, key) {
                 continue;
             }
+            self.move_by_copy(key, before, after);
             for group in copied(before, key).filter(|it| !names(&copy, it)) {
                 if !self.is_held_elsewhere(after, key, group) {
                     after.groups.remove(group);
@@ -88,6 +92,18 @@ impl Roles {
         match before.groups == after.groups {
             true => (edited.iter()).for_each(|key| self.move_by_copy(key, before, after)),
             false => self.follow_groups(&kept, before, after),
+        }
+        for key in edited {
+            if !field(after, key).is_empty() {
+                self.drop_earlier_copies(after, key);
+            }
+        }
+    }
+
+    /// Those under the other [titles](super::titles) of a heading under which she is given a value.
+    pub fn drop_earlier_copies(&self, person: &mut Person, key: &str) {
+        for title in self.titles.others(key) {
+            person.fields.retain(|name, _| group_key(name) != title);
         }
     }
 

@@ -38,6 +38,7 @@ pub mod roles;
 pub mod rows;
 mod serials;
 mod spellings;
+mod titles;
 pub mod told;
 mod twins;
 pub mod uid;

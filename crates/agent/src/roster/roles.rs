@@ -11,8 +11,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::choices::{ListChoices, StatusChoices};
+use super::copies::copied;
 use super::listed_numbers::ListedNumbers;
 use super::person::{Listed, Person};
+use super::titles::Titles;
 use crate::error::{Error, Result};
 use crate::names::headings::{NameHeading, is_for_ids, name_heading};
 use crate::names::{group_key, is_within, look_different, name_key};
@@ -32,6 +34,7 @@ pub struct Roles {
     pub statuses: StatusChoices,
     /// The keys of headings that came with an earlier one's groups, and with nobody to show that they are the same.
     pub may_differ: BTreeSet<String>,
+    pub titles: Titles,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,6 +105,7 @@ impl Roles {
         for keys in [&mut self.may_move, &mut self.may_differ] {
             keys.retain(|key| all.iter().any(|it| it.key == *key));
         }
+        (self.titles).retain(|key| all.iter().any(|it| it.key == *key));
     }
 
     /// Whether the heading with this key stands for groups, and for nothing else.
@@ -147,6 +151,7 @@ impl Roles {
             let is_free = || !self.headings.iter().any(|it| gave(it, &group));
             (gave(heading, &group) && !self.is_held_elsewhere(person, key, name))
                 || (takes_free && is_free())
+                || (self.titles.others(key)).any(|it| copied(person, it).any(|it| it == *name))
         };
         match heading.meaning {
             Meaning::Id | Meaning::Name if heading.needs_copy() => None,

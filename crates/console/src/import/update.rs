@@ -56,12 +56,9 @@ impl List {
         }
         // A copy that another file left has only its heading's key for a name.
         for column in self.shared.copied.iter().filter(|it| is_read(**it)) {
-            after
-                .fields
-                .remove(&group_key(&layout.field_names[*column]));
-        }
-        for (_, key) in self.shared.retitled.iter().filter(|it| is_read(it.0)) {
-            after.fields.retain(|name, _| group_key(name) != *key);
+            let key = group_key(&layout.field_names[*column]);
+            after.fields.remove(&key);
+            self.roles.drop_earlier_copies(&mut after, &key);
         }
         let mut added = person.fields.clone();
         after.fields.retain(|field, value| {
@@ -121,9 +118,7 @@ impl List {
                 ),
             }
         }
-        let is_retitled = |heading: &str| self.shared.retitled.iter().any(|it| it.1 == heading);
-        let is_given = |it: &str| is_retitled(it) || read.iter().any(|read| key(*read) == it);
-        roles.keep_values(before, after, is_given);
+        roles.keep_values(before, after, |it| read.iter().any(|read| key(*read) == it));
     }
 
     /// "Groups" and the like have all of hers. Any other column speaks only of those that it has given.

@@ -177,3 +177,78 @@ fn either_of_two_columns_goes_on_moving_people_under_a_new_heading() {
         assert_eq!(groups, [vec!["Elm", "Oak"], vec!["Oak"]]);
     }
 }
+
+const RETITLED: &str = "--groups Building --groups Helps";
+
+fn list(heading: &str, rows: &str) -> String {
+    format!("ID,Name,{heading},Helps\n{rows}")
+}
+
+#[test]
+fn one_column_moves_people_under_each_of_its_headings() {
+    let rows = "1,Ana,Oak,Elm\n2,Bo,Elm,Oak\n3,Cy,Elm,\n4,Di,Elm,\n5,Ed,Elm,\n";
+    let her = with(&list("Block", rows), BOTH);
+    let some = list("Building", "1,Ana,Oak,Elm\n2,Bo,Elm,Oak\n5,Ed,#N/A,\n");
+    her.import(&some, RETITLED).unwrap();
+    let movers = list("Building", "3,Cy,Oak,\n5,Ed,Oak,\n");
+    her.import(&movers, "").unwrap();
+    her.run("add 4 --field Building=Oak");
+    her.import(&list("Block", "2,Bo,Oak,\n"), "").unwrap();
+    assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
+    for id in ["2", "3", "4", "5"] {
+        assert_eq!(details(&her, id), "Oak: Oak / -");
+    }
+    assert_reaches(&her, "Building=Oak", "5 people");
+    assert_reaches(&her, "Block=Oak", "5 people");
+}
+
+#[test]
+fn a_column_that_was_retitled_stays_apart_from_a_second_that_comes_later() {
+    let list = |heading: &str, his: &str| format!("ID,Name,{heading}\n1,Ana,Oak\n2,Bo,{his}\n");
+    let her = with(&list("Block", "Elm"), "--groups Block");
+    (her.import(&list("Building", "Elm"), "--groups Building")).unwrap();
+    (her.import("ID,Name,Helps\n1,Ana,Elm\n2,Bo,Elm\n", SECOND)).unwrap();
+    her.import(&list("Building", "Oak"), "").unwrap();
+    assert_eq!(details(&her, "2"), "Elm+Oak: Oak / Elm");
+    her.import("ID,Name,Helps\n2,Bo,\n", "").unwrap();
+    assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
+    assert_eq!(details(&her, "2"), "Oak: Oak / -");
+}
+
+#[test]
+fn a_new_heading_that_came_with_newcomers_moves_people_once_she_has_said_so() {
+    let her = with(
+        &list("Block", "1,Ana,Oak,Elm\n2,Bo,Elm,\n3,Cy,Elm,\n"),
+        BOTH,
+    );
+    let import = |rows, options| her.import(&list("Building", rows), options);
+    import("4,Di,Elm,Elm\n", RETITLED).unwrap();
+    assert!(
+        import("2,Bo,Oak,\n", "")
+            .unwrap_err()
+            .contains("keep groups")
+    );
+    import("2,Bo,Oak,\n", "--replace-groups").unwrap();
+    import("3,Cy,Oak,\n", "").unwrap();
+    assert_eq!(details(&her, "3"), "Oak: Oak / -");
+    assert_eq!(details(&her, "4"), "Elm: Elm / Elm");
+}
+
+#[test]
+fn a_new_heading_that_may_be_either_column_is_refused() {
+    let her = with(&list("Block", "1,Ana,Oak,Elm\n2,Bo,Elm,Oak\n"), BOTH);
+    let refusal = her.import(
+        "ID,Name,Building\n1,Ana,Oak\n",
+        "--groups Building --replace-groups",
+    );
+    assert!(refusal.unwrap_err().contains("the heading that it had"));
+}
+
+#[test]
+fn groups_follow_a_copy_whatever_else_the_edit_changes() {
+    let her = with(&list("Block", "1,Ana,Oak,Elm\n2,Bo,Elm,Ash\n"), BOTH);
+    her.run("add 1 --field Helps=Ash --group Stewards");
+    her.run("add 2 --field Block=Oak --field Helps=");
+    assert_eq!(details(&her, "1"), "Ash+Oak+Stewards: Oak / Ash");
+    assert_eq!(details(&her, "2"), "Oak: Oak / -");
+}

@@ -104,7 +104,7 @@ mod tests {
         let lists = vec![(vec!["home block"], vec![("home block", 2u32)])];
         let old = postcard::to_stdvec(&(headings, lists)).unwrap();
         // With what the next steps add.
-        let new = [roles(&old, &RoaringBitmap::default()).unwrap(), vec![0, 0]].concat();
+        let new = [roles(&old, &RoaringBitmap::default()).unwrap(), vec![0; 3]].concat();
         let roles: Roles = postcard::from_bytes(&new).unwrap();
         let given = crate::Meaning::Groups([group_key("Block A")].into());
         assert_eq!(roles.find("Home block").unwrap().meaning, given);

@@ -22,5 +22,7 @@ pub(super) fn convert(db: &Transaction, vault: &Vault) -> HookResult {
     tokens::convert(db, vault)?;
     // No heading is yet known as one that may differ from an earlier one.
     rows::extend_roles(db, vault)?;
+    // Nor is any known as another's new title.
+    rows::extend_roles(db, vault)?;
     Ok(whole::sum_up(db, vault, tally, 15)?)
 }
