@@ -211,7 +211,8 @@ These ten explain today's design, in the order in which to read them.
 | [Two reviews of subscriptions](subscription-reviews.md) | 0.6.0 | Stands |
 | [A light reader with a bare majority](borrowed-pages.md) | 0.7.0 | Stands |
 | [What a page takes of a front, and how it sheds load](a-fronts-time.md) | 0.8.0 | Stands |
-| [Room for questions in a new layout, and beside dead relays](room-for-questions.md) | Not yet released | Stands |
+| [Room for questions in a new layout, and beside dead relays](room-for-questions.md) | 0.9.0 | Stands |
+| [What a steady page costs outside the arithmetic](a-steady-page.md) | 0.9.0 | Stands |
 | [What a returning crowd costs](returning-crowds.md) | 0.8.0 | Stands |
 | [A door that keeps up, and sharing the uplink](a-door-that-keeps-up.md) | Not yet released | Stands |
 | [What a return costs](what-a-return-costs.md) | Not yet released | Stands |

@@ -32,3 +32,7 @@ No phone was refused, and the slowest alert took 0.2 s from its save. Before, 33
 
 With 2,400 real phones and a city's room, two of six relays were killed. The other four went to 43 MiB of 44, and all phones were subscribed again within 10 s. None of 9,600 notifications was late, and the slowest took 7.6 s.
 There were 1,141 refusals in the first 5 s, so **the margin is thin**: an upload counts beside its question until it is opened. That run is the worst case for room, since all six relays share every shard.
+With the two paused instead of killed, the slowest took 5.2 s.
+
+With the same room, all six were killed and restarted in turn, 17 s apart. The fullest held 38 MiB, and the slowest of 26,400 notifications took 0.6 s from its save.
+In that run many were saved up to 20 s late during the first two restarts, while the machine was nearly out of memory. Two repeats of those restarts did not show it, and it was not traced.
