@@ -51,6 +51,22 @@ The price is memory: 172 bytes for each person at rest, and up to a third more a
 
 Sealing a first page costs about 2 µs for each recipient. The least that it could cost is about 1 µs: a dozen blocks of SHA-256 and a key schedule for her, and a thirtieth of a proof. The profile is now led by that hashing and by the curve.
 
+Beside 12 busy neighbours, and under a tenth of a core with 192 MiB, a sender to 100,000 and her silent twin still had no absent column and one size of offer. Those two runs had a development build.
+
+## The whole city
+
+These are single runs of c3e2902b by `benches/targets.sh`, on 32 cores that ran nothing else, with columns of 204 bytes and a page every 4 s. All notifications were right. The figures from before are of earlier days and machines.
+
+| Row | p99 of all, before | Now | Of live phones | The limit | Target |
+| --- | --- | --- | --- | --- | --- |
+| `city-lists` | 9.3 s | 8.8 s | 8.8 s | 7.9 s | The start adds 0.9 s, and **0.3 s is missed** |
+| `city-one` | 20.2 s | 16.2 s | 19.6 s | 15.9 s | **16 s is missed** |
+| `city-languages` | 28.5 s | 25.4 s | 25.0 s | 23.7 s | **20 s is missed** |
+| `passed-on` | 14.3 s | 7.8 s | 7.3 s | 8 s | 10 s is met |
+
+The largest agent of `city-lists` adds 0.3 s by itself, so the other 0.6 s come with the rest of the load. The likely causes are 300 agents that start at once on one machine and one disk, and the 400 lone alerts, which the model lacks and which each take a page from a channel. That was not traced.
+Nor was the 1.7 s of `city-languages` over its limit. In `city-one` the live phones include those whose channels the lone alerts passed through, which may be why they are slower. The scaled uplink of `passed-on` is now 279 Mbit/s.
+
 ## Wrong guesses, and what was left
 
 - **Queueing shard by shard was not needed.** Sealing already went by the shards' turns, and queueing everyone is a sixth of a second. The delay was the one thread that read the rows, at 6 µs each, which only just kept up with the page clock. With audience keys the signers read the rows themselves, and fought for the store's lock.
