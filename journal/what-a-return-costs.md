@@ -49,7 +49,10 @@ Each row is one run, and adds to the one above. Several changes landed between t
 The second and third rows' builds were incremental, which slows the products. There is a cliff at about 16 s: a phone that comes later has missed over four pages, and must fetch them, which gets no time until the crowd is in.
 The third row crossed it. Uploads played no part in any row: relays passed under 50 MB to their partners, where 18,000 uploads are 455.
 
-**The target is not met.** That last build was run again with the host busier, and had 1,425 and 582 late, the worst after 18 and 15 s. A return of 565 µs just fits 13 s of the core, so any slower sitting misses it.
+**The target is met only on a quiet host.** Six runs of that last build had 0, 1, 1, 273, 582 and 1,425 late, and the worst took 18 s. All phones were in after 9 to 21 s, where 13 would do.
+The builds and the work were the same. Other programs filled the machine's other cores in all of them, and we did not trace which shared resource made the difference.
+
+A lone late phone had another cause, which we found by logging every phone's frames. She had queued at a replica that lacked her question. She then waited for the crowd's word to run out before she dialled one that had it, although she was in no queue.
 
 ## The heap
 
