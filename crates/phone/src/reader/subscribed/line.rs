@@ -584,7 +584,10 @@ impl Lines {
                 None => self.quickest_ms = self.quickest_ms.min(trips_ms),
                 Some(_) => line.trip_ms = line.trip_ms.min(trips_ms),
             }
-            line.slowest = line.slowest.max((trips_ms, now_ms));
+            // A wait in the relay's queue says nothing of her link.
+            if line.told_ms == 0 {
+                line.slowest = line.slowest.max((trips_ms, now_ms));
+            }
             (line.keys, line.answered) = (keys, Some((now_ms, took_ms)));
             (line.is_outdated, line.used_ms) = (false, now_ms);
             reading.connections.note_dial(&line.connection);
@@ -606,6 +609,9 @@ impl Lines {
     pub fn saw_timely_page(&mut self) {
         self.redials.reset();
         (self.timeouts, self.unanswered) = (0, 0);
+        // In a crowd, those that she no longer needs take other phones' places.
+        let spares = self.open.values_mut().filter(|it| it.may_queue);
+        spares.for_each(|it| it.used_ms = 0);
         self.crowd.leave();
         self.full.clear();
     }

@@ -200,8 +200,11 @@ impl Subscription {
             return !lines.outruns_upload(reading, front);
         }
         let mut holders = question.home.pair().into_iter().flatten();
-        let has_hope = self.attempts.iter().any(|it| !it.is_counted())
-            || holders.any(|it| !question.is_called_by(it) && lines.hears(front, it));
+        // A line that she has may come back to life, and a replica that has the question takes only a handshake.
+        // In a crowd that would mean another queue.
+        let has_hope = !lines.crowd.lasts(reading)
+            && (self.attempts.iter().any(|it| !it.is_counted())
+                || holders.any(|it| !question.is_called_by(it) && lines.hears(front, it)));
         let is_late = self.attempts.iter().any(|it| it.standing == Standing::Late);
         has_hope && lines.crawls(reading, front) || is_late && !self.lacks_pages(relays)
     }

@@ -7,6 +7,7 @@
 
 use lantern_subscription::frames::SharingNumber;
 
+use super::doubts::MAY_BE_FAULTY;
 use super::patience::{HELD_MS, PATIENT_MS, PROMPT_MS};
 use crate::transport::Request;
 
@@ -30,9 +31,10 @@ pub(super) struct Upload {
 /// What her line to another replica has shown.
 pub(super) struct Probe {
     pub lag_ms: u64,
-    pub timed_ms: u64,
     /// Of all such lines. One of them may have slipped through a full link.
     pub worst_lag_ms: u64,
+    /// A handshake has begun and never ended, as on a link that drops most of its packets.
+    pub is_lossy: bool,
 }
 
 /// How long so many bytes of a question get before she looks elsewhere.
@@ -66,25 +68,30 @@ impl Upload {
         self.moved_ms + HELD_MS
     }
 
-    /// From when she would leave it for that line, having `left` so many uploads in a row.
-    ///
-    /// One that has not moved may have a dead front. One that moves has had less than all its bytes so
-    /// far, which bounds the rate of a link that it fills. If a second front is as slow, the link is to blame.
+    /// From when she would leave it for that line. Once she has `left` as many in a row as can be faulty, her link
+    /// is to blame.
     pub fn yields_ms(&self, probe: Probe, left: usize) -> Option<u64> {
-        let Probe {
-            lag_ms, timed_ms, ..
-        } = probe;
-        let wait_ms = match (self.moves, left) {
-            _ if !self.is_overdue => return None,
-            (0, 0) if lag_ms <= PROMPT_MS => 0,
-            (0, 0) => 4 * lag_ms,
-            (_, 0) if lag_ms <= PROMPT_MS => {
-                probe.worst_lag_ms.min(PROMPT_MS) * self.bytes as u64 / PROBE_BYTES
-            }
-            // TCP may wait as long again, although the link has cleared.
-            _ if lag_ms <= PROMPT_MS && timed_ms > self.moved_ms + PATIENT_MS / 2 => 0,
-            _ => return None,
-        };
-        Some(self.began_ms + wait_ms)
+        let (is_prompt, is_link) = (probe.lag_ms <= PROMPT_MS, left >= MAY_BE_FAULTY);
+        let (began_ms, moved_ms) = (self.began_ms, self.moved_ms);
+        // TCP may wait as long again, although the link has cleared.
+        let cleared_ms = is_prompt.then_some(moved_ms + PATIENT_MS / 2);
+        if !self.is_overdue {
+            return None;
+        } else if is_link || probe.is_lossy && !is_prompt {
+            return cleared_ms;
+        } else if self.moves == 0 {
+            // A link on which that line lagged needs longer for the first piece.
+            return Some(began_ms + if is_prompt { 0 } else { 4 * probe.lag_ms });
+        }
+        // If it has stopped, the lag may be from when it filled the link, or from a cut.
+        let step_ms = ((moved_ms - began_ms) / self.moves as u64).max(PROMPT_MS);
+        let stopped_ms = (!probe.is_lossy).then_some(moved_ms + 2 * step_ms);
+        // It has had less than all its bytes so far, which bounds the rate of a link that it fills.
+        let outrun_ms = probe.worst_lag_ms.min(PROMPT_MS) * self.bytes as u64 / PROBE_BYTES;
+        let outrun_ms = is_prompt.then_some(began_ms + outrun_ms);
+        [cleared_ms, stopped_ms, outrun_ms]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -81,7 +81,7 @@ impl Lines {
         let others = self.open.values().filter(|it| it.upload.is_none());
         let probe = Probe {
             lag_ms: line.map_or(0, |it| self.lag_ms(it)),
-            timed_ms: line.map_or(0, |it| it.slowest.1),
+            is_lossy: self.timeouts > 0,
             worst_lag_ms: others.map(|it| self.lag_ms(it)).max().unwrap_or(0),
         };
         let yields_ms = (self.upload()).and_then(|it| it.1.yields_ms(probe, self.left_uploads));

@@ -1,6 +1,7 @@
 //! Links on which a question takes seconds: one that a crowd shares, and a phone's own.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::rc::Rc;
 
 use super::*;
@@ -274,4 +275,34 @@ fn her_alerts_come_in_time_while_she_uploads_a_new_question_after_a_join() {
     assert_eq!(trial.asks().last().unwrap().slots, 8);
     assert_eq!(trial.shown().len(), world.sent.len());
     assert!(trial.longest_wait_ms(&world, joins_ms..u64::MAX) <= PROMISED_MS);
+}
+
+#[test]
+fn two_fronts_that_fall_silent_during_her_upload_do_not_make_her_late() {
+    read_encrypted();
+    let world = with_pages(1, 10);
+    for (seed, ticks) in seeds(4).flat_map(|it| [(it, false), (it, true)]) {
+        let mut swallowers = HashMap::new();
+        while swallowers.len() <= 2 {
+            let mut trial = Trial::with_trusted_clock(&world, seed);
+            trial.link.swallowers = swallowers.clone();
+            trial.run_to_the_last_page(&world);
+            let wait_ms = trial.longest_wait_ms(&world, 0..u64::MAX);
+            assert!(wait_ms <= PROMISED_MS, "{seed} {swallowers:?}: {wait_ms}");
+            swallowers.insert(trial.asks().last().unwrap().pair[0], ticks);
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_on_a_thin_link_hold_her_for_long() {
+    read_encrypted();
+    let world = with_pages(3, 30);
+    // Her question takes 11 s, and the front has had most of it.
+    let (upload_ms, fails_ms) = (11_000, BEGINS_MS + 9000);
+    let mut trial = behind_link(&world, 4000);
+    trial.suffer(first_pair(&world, 0)[0], Fault::Paused, fails_ms..u64::MAX);
+    trial.run_to_the_last_page(&world);
+    let wait_ms = trial.read_ms.values().min().unwrap() - fails_ms;
+    assert!(wait_ms <= upload_ms + PROMISED_MS, "{wait_ms}");
 }
