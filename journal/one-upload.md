@@ -9,7 +9,7 @@ She cannot simply wait, since one liar must not hold her past 10 s, even beside 
 | --- | --- |
 | Does the upload move? | Her front ticks for each 4,096 bytes of a slow one. No more ticks count than it has pieces |
 | Would another front be quicker? | She dials one. Its **lag** is what its handshake took beyond the quickest that she has timed, or beyond four of the quickest round trips |
-| When does she leave? | For a lag within 1.5 s, and once. If the upload moves, the lag must also be less than a link that it filled would have caused |
+| When does she leave? | For a lag within 1.5 s, and twice at most. If the upload moves, the lag must also be less than a link that it filled would have caused. One that [has stopped](bugs/stopped-upload-holds-phone.md) needs only a line that answers |
 | How many dials? | Once a line has crawled, three more, and then one a minute. A replica that has her question may always be tried, one at a time |
 | What is thrown away? | A socket that she leaves is reset, so the kernel sends no more of it |
 
@@ -28,7 +28,9 @@ A sharing has one of five standings in place of three flags. Waits that no relay
 | Keep the upload, with no limit on dials | In the simulation 41 of 60 phones were still late, after 28 dials each |
 | Three more dials, and then one in 30 s, while two lines crawl | 34 were late. The evidence lapsed whenever a line closed, and she began again |
 | Count only handshakes that she gave up herself | Relays end a slow one first, so 600 real phones still made 100 dials a second |
-| Leave twice if the upload has not moved | With relays that sent no ticks, 128 kbit/s took 24 s where it now takes 12 |
+| Do without ticks | 128 kbit/s took 24 s where it now takes 12, since she left twice. Relays of 0.8.0 send none |
+| Leave only once | It landed, and [two silent fronts then held her for a minute](bugs/stopped-upload-holds-phone.md) |
+| Probe again every 30 s while an upload stands still | Some phones were late with 9 of 14 seeds of the simulated link, against 7. Every 15 s made it 12 |
 | Hang up after 30 s without a tick, unless half has arrived | 417 of 600 were served after 136 s, against 598 with 60 s |
 
 ## What we guessed wrong
@@ -55,6 +57,7 @@ These are real processes on a busy machine, with 600 phones behind each shared l
 ## What is left
 
 - **The full link still carries a third that is wasted.** Small packets pass a full queue and large ones do not, so a phone that no replica has answered cannot tell it from hung machines. She must dial those every 5.5 s to keep the 10 s.
-- A front that swallows her question costs her a second upload, so she then sends more than 60 kB.
-- A browser cannot reset a WebSocket, and shows nothing of its handshake. So it sees room more readily, though it too leaves only once. No crowd of browsers has been tried.
+- **The margin is thin.** With other seeds for the simulated link's losses, 4 runs of 28 had one or two phones late. The last phones are probably those whose TCP has backed off for most of a minute.
+- Each front that swallows her question costs her another upload, so she then sends more than 60 kB.
+- A browser cannot reset a WebSocket, and shows nothing of its handshake. So it sees room more readily, though it too leaves only twice. No crowd of browsers has been tried.
 - The subscriber has 39 time constants where it had 55. Most of the rest follow from what a relay promises, or from how long a doubt lasts.

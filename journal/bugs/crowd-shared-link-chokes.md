@@ -8,6 +8,6 @@
 
 **Fix.** She has [one upload, and leaves it only for a line that shows room](../one-upload.md). Once her link has crawled she dials seldom.
 
-**Cost.** Two liars can hold an upload for minutes, if she meets one after the other.
+**Cost.** On a link that loses handshakes, or after two bad fronts, an upload that has stopped can hold her for a minute.
 
 **Test.** `so_do_phones_that_are_opened_together`. `a_front_that_swallows_her_upload_cannot_hold_her_even_beside_two_silent_replicas` shows that one liar gains nothing.
