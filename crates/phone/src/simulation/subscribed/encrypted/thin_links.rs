@@ -301,6 +301,8 @@ fn nor_does_one_on_a_thin_link_hold_her_for_long() {
     // Her question takes 11 s, and the front has had most of it.
     let (upload_ms, fails_ms) = (11_000, BEGINS_MS + 9000);
     let mut trial = behind_link(&world, 4000);
+    // Behind so long a queue, every probe crawls.
+    trial.link.uplink = Some(Uplink::new(4000, 3000));
     trial.suffer(first_pair(&world, 0)[0], Fault::Paused, fails_ms..u64::MAX);
     trial.run_to_the_last_page(&world);
     let wait_ms = trial.read_ms.values().min().unwrap() - fails_ms;
