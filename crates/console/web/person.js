@@ -133,7 +133,8 @@ async function decide(person, newName) {
 async function save(person, renamed, called = person.name) {
   let counts;
   try {
-    const change = [{ ...person, uid: shown?.uid, version: shown?.version ?? "none", renamed }];
+    const cleared = Object.keys(shown?.person.fields ?? {}).filter((it) => !Object.hasOwn(person.fields, it));
+    const change = [{ ...person, uid: shown?.uid, version: shown?.version ?? "none", renamed, cleared }];
     counts = await withAnswers((query) => post(`people${query}`, change));
     if (!counts) return;
   } catch (problem) {

@@ -57,16 +57,19 @@ impl Roles {
     }
 
     /// For details that are put in place of hers. Her groups follow each copy that is changed or cleared, whatever
-    /// else changes. Leaving a copy out clears it only if the writer `has_read` it.
-    pub(super) fn follow_cleared(&self, before: &Person, after: &mut Person, has_read: bool) {
+    /// else changes. A copy that is left out stays, unless it is among the `cleared`: a script may know nothing of it.
+    pub(super) fn follow_cleared(&self, before: &Person, after: &mut Person, cleared: &[String]) {
         let keys = Vec::from_iter(
             self.copying()
                 .map(|it| it.0)
                 .filter(|it| self.is_shared(it)),
         );
-        for (name, copy) in before.fields.iter().filter(|_| !has_read) {
-            let key = group_key(name);
-            if keys.contains(&&*key) && after.fields.keys().all(|it| group_key(it) != key) {
+        for (name, copy) in &before.fields {
+            let (key, mut named) = (group_key(name), after.fields.keys().chain(cleared));
+            if keys.contains(&&*key)
+                && copied(before, &key).next().is_some()
+                && named.all(|it| group_key(it) != key)
+            {
                 after.fields.insert(name.clone(), copy.clone());
             }
         }

@@ -251,6 +251,18 @@ impl Roles {
     /// Makes `after` agree with itself, or says why it cannot. A changed part changes the name,
     /// unless `is_name_given`, and a changed name drops the parts that are no longer in it.
     pub fn settle(&self, before: &Person, after: &mut Person, is_name_given: bool) -> Result<()> {
+        self.settle_fields(before, after, is_name_given)?;
+        self.settle_copies(before, after);
+        Ok(())
+    }
+
+    /// The part of [`Self::settle`] that leaves her groups alone.
+    pub(super) fn settle_fields(
+        &self,
+        before: &Person,
+        after: &mut Person,
+        is_name_given: bool,
+    ) -> Result<()> {
         if !is_name_given && (after.name.is_empty() || !look_different(&before.name, &after.name)) {
             after.name = self.name_from_parts(before, after);
         }
@@ -302,7 +314,6 @@ impl Roles {
         }
         after.fields = fields;
         self.forget_move(before, after);
-        self.settle_copies(before, after);
         Ok(())
     }
 

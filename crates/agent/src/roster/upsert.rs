@@ -30,6 +30,9 @@ pub struct Upsert {
     pub version: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub renamed: Option<Renamed>,
+    /// Fields that are left out on purpose. She leaves the groups that they stood for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cleared: Vec<String>,
 }
 
 /// The organizer's answer about an id that has another name.
@@ -49,6 +52,7 @@ impl From<Person> for Upsert {
             uid: None,
             version: None,
             renamed: None,
+            cleared: Vec::new(),
         }
     }
 }
@@ -135,9 +139,13 @@ impl Roster {
             let mut person = upsert.person;
             let nobody = Person::default();
             let before = known.as_ref().map_or(&nobody, |it| &it.person);
-            (self.roles).follow_cleared(before, &mut person, is_named_exactly);
-            self.roles.keep_values(before, &mut person, |_| false);
-            self.roles.settle(before, &mut person, false)?;
+            // Nothing of the earlier holder's groups bears on someone new.
+            let is_new = upsert.renamed == Some(Renamed::New);
+            let own = if is_new { &nobody } else { before };
+            self.roles.follow_cleared(own, &mut person, &upsert.cleared);
+            self.roles.keep_values(own, &mut person, |_| false);
+            self.roles.settle_fields(before, &mut person, false)?;
+            self.roles.settle_copies(own, &mut person);
             check_new_id(before, &person)?;
             person.check()?;
             let question = match (number, &known) {

@@ -335,12 +335,15 @@ fn edit(
         Some(it) => (it.person, Some(it.uid), it.version),
     };
     person.name = name.unwrap_or(person.name);
+    let mut cleared = Vec::from_iter(person.fields.keys().cloned());
     change(&mut person);
+    cleared.retain(|it| !person.fields.contains_key(it));
     let upsert = Upsert {
         person,
         uid,
         version: Some(version),
         renamed,
+        cleared,
     };
     let posted = client.post(route, &[upsert]);
     Ok(posted.map_err(advise(", with `--renamed same` or `--renamed new`"))?)

@@ -252,3 +252,29 @@ fn groups_follow_a_copy_whatever_else_the_edit_changes() {
     assert_eq!(details(&her, "1"), "Ash+Oak+Stewards: Oak / Ash");
     assert_eq!(details(&her, "2"), "Oak: Oak / -");
 }
+
+#[test]
+fn someone_new_has_just_the_groups_that_he_is_given() {
+    let rows = "1,Ana,Oak,Elm\n2,Bo,Oak,Elm\n3,Cy,Oak,Elm\n4,Di,Elm,Oak\n";
+    let her = with(&list("Block", rows), BOTH);
+    her.run("add 1 --name Zed --renamed new --group Oak");
+    her.run("add 2 --name Yan --renamed new --field Block=Oak");
+    let posted =
+        serde_json::json!([{"id": "3", "name": "Xi", "renamed": "new", "groups": ["Elm"]}]);
+    (her.client.post::<serde_json::Value>("people", &posted)).unwrap();
+    assert_eq!(details(&her, "1"), "Oak: Oak / -");
+    assert_eq!(details(&her, "2"), "Oak: Oak / -");
+    assert_eq!(details(&her, "3"), "Elm: Elm / -");
+}
+
+#[test]
+fn a_script_that_knows_of_no_copies_takes_nobody_out_of_a_group() {
+    let her = with(&list("Block", "1,Ana,Oak,Elm\n2,Bo,Elm,Oak\n"), BOTH);
+    let known = her.person("1");
+    let posted = serde_json::json!([{
+        "id": "1", "name": "Ana", "uid": known.uid, "version": known.version,
+        "groups": ["Elm", "Oak"], "fields": {"Floor": "3"},
+    }]);
+    (her.client.post::<serde_json::Value>("people", &posted)).unwrap();
+    assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
+}
