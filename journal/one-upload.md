@@ -31,6 +31,7 @@ A sharing has one of five standings in place of three flags. Waits that no relay
 | Do without ticks | 128 kbit/s took 24 s where it now takes 12, since she left twice. Relays of 0.8.0 send none |
 | Leave only once | It landed, and [two silent fronts then held her for a minute](bugs/stopped-upload-holds-phone.md) |
 | Probe again every 30 s while an upload stands still | Some phones were late with 9 of 14 seeds of the simulated link, against 7. Every 15 s made it 12 |
+| Wait only 10 s for a replica that has her question | After the cut one alert was late. With 30 s none was, in six runs |
 | Hang up after 30 s without a tick, unless half has arrived | 417 of 600 were served after 136 s, against 598 with 60 s |
 
 ## What we guessed wrong
@@ -47,7 +48,7 @@ These are real processes on a busy machine, with 600 phones behind each shared l
 | Case | Before | After |
 | --- | --- | --- |
 | Opened together, on an uplink that needs 84 s | 340 served after 205 s, at 103 kB each | All after 140 to 160 s, at about 65 kB each. That is 30 kB a minute |
-| That link at half the rate, cut for 15 s | Full for 160 s | Full for about 45 s. Alerts were in time again after a minute, in three runs of three |
+| That link at half the rate, cut for 15 s | Full for 160 s | Full for about 45 s. Alerts were in time again after a minute, in every run |
 | A one-off run with five organizers on 128 kbit/s | No alert | 12 s, of which her question takes 10 |
 | An alert just after a join, on that link | 31 s | Under 1 s |
 | An alert that is saved as she returns to a backlog, on 64 kbit/s | Up to 53 s | 8.4 s |
