@@ -8,6 +8,8 @@
 
 **Fix.** Someone new is compared with nobody, as far as groups go. A copy is cleared only by a blank, or by naming it in `cleared`, as the command and the console now do. They could not send a blank instead, since a plain field that is blank is stored so.
 
+The same model found two more slips in edits by hand. `Block=Pine`, for a block that nobody had yet, took her out of Oak and did not put her in Pine. Clearing a retitled column did nothing while her copy was under its old title. A value that replaces her groups now names groups, known or not, and clearing one title clears them all.
+
 **Cost.** An entry of `POST /people` has one more optional key.
 
-**Tests.** `someone_new_has_just_the_groups_that_he_is_given` and `a_script_that_knows_of_no_copies_takes_nobody_out_of_a_group`.
+**Tests.** `someone_new_has_just_the_groups_that_he_is_given`, and the two after it.

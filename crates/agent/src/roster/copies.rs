@@ -73,16 +73,20 @@ impl Roles {
                 after.fields.insert(name.clone(), copy.clone());
             }
         }
-        for key in keys {
-            let copy = field(after, key).to_owned();
-            if copy == field(before, key) {
-                continue;
-            }
-            self.move_by_copy(key, before, after);
-            for group in copied(before, key).filter(|it| !names(&copy, it)) {
-                if !self.is_held_elsewhere(after, key, group) {
-                    after.groups.remove(group);
+        for key in cleared.iter().map(|it| group_key(it)) {
+            // A copy under another title that this edit gives is her new value.
+            for title in self.titles.others(&key).filter(|it| keys.contains(it)) {
+                if field(before, title) == field(after, title) {
+                    after.fields.retain(|name, _| group_key(name) != title);
                 }
+            }
+        }
+        for key in keys {
+            if field(before, key) != field(after, key) {
+                let stood_for_groups = copied(before, key).next().is_some()
+                    || (!field(after, key).is_empty()
+                        && !self.groups_under(before, key).is_empty());
+                self.move_by_copy(key, before, after, stood_for_groups);
             }
         }
     }
@@ -93,7 +97,7 @@ impl Roles {
         let (kept, edited): (Vec<_>, Vec<_>) = (keys.filter(|it| self.is_shared(it)))
             .partition(|key| field(before, key) == field(after, key));
         match before.groups == after.groups {
-            true => (edited.iter()).for_each(|key| self.move_by_copy(key, before, after)),
+            true => (edited.iter()).for_each(|key| self.move_by_copy(key, before, after, false)),
             false => self.follow_groups(&kept, before, after),
         }
         for key in edited {
@@ -110,14 +114,19 @@ impl Roles {
         }
     }
 
-    fn move_by_copy(&self, key: &str, before: &Person, after: &mut Person) {
+    /// Unless it `is_groups` for certain, a copy moves her only if it names groups that a list has given.
+    fn move_by_copy(&self, key: &str, before: &Person, after: &mut Person, is_groups: bool) {
         let copy = field(after, key).to_owned();
         let parts = || copy.split(SEPARATORS).map(str::trim);
-        if parts().all(|it| self.is_given(it)) {
+        if is_groups || parts().all(|it| self.is_given(it)) {
             let mut left = self.groups_under(before, key);
             left.retain(|it| !names(&copy, it) && !self.is_held_elsewhere(after, key, it));
             after.groups.retain(|it| !left.contains(&**it));
-            let joined = Vec::from_iter(parts().filter(|it| !is_in(after, it)));
+            let is_new = |part: &&str| {
+                let has = |group: &str| names(group, part);
+                !group_key(part).is_empty() && !is_in(after, part) && !copied(after, key).any(has)
+            };
+            let joined = Vec::from_iter(parts().filter(is_new));
             after.groups.extend(joined.into_iter().map(String::from));
         }
     }

@@ -273,6 +273,7 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
         if let Some(id) = args.new_id {
             person.id = id;
         }
+        person.fields.retain(|_, value| !value.is_empty());
         for (name, value) in args.field {
             let known = person
                 .fields
@@ -280,12 +281,13 @@ fn add(client: &Client, args: Add, json: bool) -> Result<()> {
                 .find(|it| group_key(it) == group_key(&name));
             person.fields.insert(known.cloned().unwrap_or(name), value);
         }
-        person.fields.retain(|_, value| !value.is_empty());
         person.groups.extend(args.group);
         let left = Vec::from_iter(args.leave.iter().map(|name| group_key(name)));
         person
             .groups
             .retain(|name| !left.contains(&group_key(name)));
+        let cleared = person.fields.extract_if(.., |_, value| value.is_empty());
+        cleared.map(|it| it.0).collect()
     })?;
     let word = if counts.added > 0 { "Added" } else { "Updated" };
     answer(&counts, json, |it| {
@@ -297,7 +299,7 @@ fn invite(client: &Client, args: Invite, json: bool) -> Result<()> {
     let Some(id) = args.id else {
         return invite_all(client, args, json);
     };
-    edit(client, &id, args.naming, "people", |_| ())?;
+    edit(client, &id, args.naming, "people", |_| Vec::new())?;
     let (ids, renew) = (vec![id], args.renew);
     let [invited]: [Invited; 1] = client.post("invitations", &Invitations { ids, renew })?;
     if !invited.shares_phone_with.is_empty() {
@@ -315,12 +317,13 @@ fn field(text: &str) -> Result<(String, String)> {
 }
 
 /// Changes the details that it reads, and fails if someone else has changed them meanwhile.
+/// `change` returns the names of the fields that it has cleared.
 fn edit(
     client: &Client,
     id: &str,
     Naming { name, renamed }: Naming,
     route: &str,
-    change: impl FnOnce(&mut Person),
+    change: impl FnOnce(&mut Person) -> Vec<String>,
 ) -> Result<Upserted> {
     ensure!(!id.is_empty(), "an id cannot be empty");
     let known = match person(client, id) {
@@ -335,9 +338,7 @@ fn edit(
         Some(it) => (it.person, Some(it.uid), it.version),
     };
     person.name = name.unwrap_or(person.name);
-    let mut cleared = Vec::from_iter(person.fields.keys().cloned());
-    change(&mut person);
-    cleared.retain(|it| !person.fields.contains_key(it));
+    let cleared = change(&mut person);
     let upsert = Upsert {
         person,
         uid,

@@ -278,3 +278,14 @@ fn a_script_that_knows_of_no_copies_takes_nobody_out_of_a_group() {
     (her.client.post::<serde_json::Value>("people", &posted)).unwrap();
     assert_eq!(details(&her, "1"), "Elm+Oak: Oak / Elm");
 }
+
+#[test]
+fn an_edit_may_name_a_new_block_or_clear_a_value_under_its_new_heading() {
+    let rows = "1,Ana,Oak,Elm\n2,Bo,Elm,Oak\n";
+    let her = with(&list("Block", &format!("{rows}3,Cy,Oak,Elm\n")), BOTH);
+    her.import(&list("Building", rows), RETITLED).unwrap();
+    her.run("add 1 --field Building=Pine");
+    her.run("add 3 --field Building=");
+    assert_eq!(details(&her, "1"), "Elm+Pine: Pine / Elm");
+    assert_eq!(details(&her, "3"), "Elm: - / Elm");
+}
