@@ -215,11 +215,16 @@ impl Paces<'_> {
 
     /// What an answer at the light pace would agree to, unless she may still have `earlier` in mind.
     pub(super) fn offer(&self, earlier: Option<Offer>) -> Option<Offer> {
+        let is_question = self.question().or(self.notice()).is_some();
+        // A question that was withdrawn may still get its answer, after another has taken its place.
+        if !is_question && earlier.is_some_and(|it| it.is_question) {
+            return earlier;
+        }
         let about = self.about(Choice::LightReads)?;
         let holders = consent::holders(about, self.in_force());
         let now = Offer {
             terms: ReadingTerms::of(about, holders, self.shard())?,
-            is_question: self.question().or(self.notice()).is_some(),
+            is_question,
         };
         let is_in_mind = |it: &Offer| {
             it.is_question == now.is_question

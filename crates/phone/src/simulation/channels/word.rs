@@ -232,6 +232,20 @@ fn a_plan_that_is_withdrawn_needs_no_answer_and_one_that_is_signed_again_no_seco
 }
 
 #[test]
+fn her_answer_to_a_withdrawn_plan_is_not_taken_for_a_dearer_one() {
+    let mut it = Asked::frugal();
+    for (rounds, page_rounds) in [(100, Some(5)), (0, None), (80, Some(2))] {
+        match page_rounds {
+            Some(page_rounds) => it.announce(rounds, lay_out(page_rounds)),
+            None => it.announce(rounds, Directory::pace_for_whole),
+        }
+        it.state.note_offer(at(it.town.world.now_ms()));
+    }
+    assert!(matches!(it.agree(LightReads), Err(Error::TermsChanged)));
+    it.agree(LightReads).unwrap();
+}
+
+#[test]
 fn joining_is_her_word_for_what_she_is_told_and_a_lost_row_is_not() {
     let mut it = Asked::new(PaceFor::Whole);
     it.announce(100, lay_out(2));
