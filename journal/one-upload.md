@@ -58,7 +58,7 @@ These are real processes on a busy machine, with 600 phones behind each shared l
 ## What is left
 
 - **The full link still carries a third that is wasted.** Small packets pass a full queue and large ones do not, so a phone that no replica has answered cannot tell it from hung machines. She must dial those every 5.5 s to keep the 10 s.
-- **The margin is thin.** With other seeds for the simulated link's losses, 4 runs of 28 had one or two phones late. The last phones are probably those whose TCP has backed off for most of a minute.
+- **The margin is thin.** With other seeds for the simulated link's losses, 3 runs of 28 had a phone or two late. The last phones are probably those whose TCP has backed off for most of a minute.
 - Each front that swallows her question costs her another upload, so she then sends more than 60 kB.
 - A browser cannot reset a WebSocket, and shows nothing of its handshake. So it sees room more readily, though it too leaves only twice. No crowd of browsers has been tried.
 - The subscriber has 39 time constants where it had 55. Most of the rest follow from what a relay promises, or from how long a doubt lasts.

@@ -308,3 +308,19 @@ fn nor_does_one_on_a_thin_link_hold_her_for_long() {
     let wait_ms = trial.read_ms.values().min().unwrap() - fails_ms;
     assert!(wait_ms <= upload_ms + PROMISED_MS, "{wait_ms}");
 }
+
+#[test]
+fn nor_does_a_long_cut_of_her_link_during_her_upload() {
+    read_encrypted();
+    let world = with_pages(3, 40);
+    // Her question takes 3 s, and the front never hears of that connection again.
+    let (upload_ms, fails_ms) = (3000, BEGINS_MS + 2500);
+    for ends_ms in [4, 8, 14, 25, 40].map(|it| fails_ms + it * 1000) {
+        let mut trial = behind_link(&world, 16_000);
+        trial.link.uplink.as_mut().unwrap().cut_ms = fails_ms..ends_ms;
+        trial.suffer(first_pair(&world, 0)[0], Fault::Paused, fails_ms..u64::MAX);
+        trial.run_to_the_last_page(&world);
+        let wait_ms = trial.read_ms.values().min().unwrap() - ends_ms;
+        assert!(wait_ms <= upload_ms + PROMISED_MS, "{ends_ms}: {wait_ms}");
+    }
+}
