@@ -30,6 +30,7 @@ These ten explain today's design, in the order in which to read them.
 | [Foundations: buckets, blinded keys and padding](foundations.md) | 0.1.0 | Stands |
 | [Defaults for a federation that is not a city](founding-defaults.md) | 0.2.0 | Stands |
 | [Making encrypted reads the default](the-new-default.md) | 0.8.0 | Stands |
+| [The shape of a page](page-shape.md) | 0.9.0 | Stands |
 | [Proving that a release's files still open](stored-formats.md) | 0.2.0 | Stands |
 | [Deleting what only old programs needed](deleting-old-code.md) | 0.8.0 | Stands |
 | [One step from 0.5.0 to 0.6.0](step-to-0.6.0.md) | 0.6.0 | Replaced: [deleting-old-code](deleting-old-code.md) |
@@ -198,7 +199,7 @@ These ten explain today's design, in the order in which to read them.
 | [Going back to the pair that holds her question](going-back-to-her-pair.md) | 0.9.0 | Stands |
 | [One upload, and how she tells a full link from a bad front](one-upload.md) | 0.9.0 | Stands |
 | [Why a crowd's backlogs follow a circular scan, and not trains](encrypted-backlogs.md) | 0.8.0 | Stands |
-| [Cheaper answers for a returning crowd](cheaper-answers.md) | Not yet released | Stands |
+| [Cheaper answers for a returning crowd](cheaper-answers.md) | 0.9.0 | Stands |
 
 ### Subscriptions and light reads
 
@@ -214,8 +215,8 @@ These ten explain today's design, in the order in which to read them.
 | [Room for questions in a new layout, and beside dead relays](room-for-questions.md) | 0.9.0 | Stands |
 | [What a steady page costs outside the arithmetic](a-steady-page.md) | 0.9.0 | Stands |
 | [What a returning crowd costs](returning-crowds.md) | 0.8.0 | Stands |
-| [A door that keeps up, and sharing the uplink](a-door-that-keeps-up.md) | Not yet released | Stands |
-| [What a return costs](what-a-return-costs.md) | Not yet released | Stands |
+| [A door that keeps up, and sharing the uplink](a-door-that-keeps-up.md) | 0.9.0 | Stands |
+| [What a return costs](what-a-return-costs.md) | 0.9.0 | Stands |
 | [Crowds at the door: why 300,000 phones collapsed the relays, and the queue that answers it](crowds-at-the-door.md) | 0.8.0 | In part: [a-door-that-keeps-up](a-door-that-keeps-up.md) |
 | [Retiring the reads by digest](retiring-digest-reads.md) | 0.6.0 | Stands |
 | [Deadlines and queues at the light pace](deadlines-and-queues.md) | 0.7.0 | In part: [crowds-at-the-door](crowds-at-the-door.md) |
@@ -313,6 +314,7 @@ These say what was measured or found at the time. [Performance](../docs/performa
 | [What the fixes after 0.7.0 cost the citywide alert](cost-of-snapshots-and-receipts.md) | 0.8.0 |
 | [Where the time goes in the citywide alert](where-the-time-goes.md) | 0.8.0 |
 | [Every phone in the city](the-whole-city.md) | 0.8.0 |
+| [An eighth of the city on separate machines](an-eighth-of-the-city.md) | 0.9.0 |
 | [The figures of 0.8.0](figures-of-0.8.0.md) | 0.8.0 |
 | [Release 0.8.0 against its targets](targets-0.8.0.md) | 0.8.0 |
 

@@ -22,6 +22,7 @@ These are microseconds for each phone, from `perf` on that core. The steady serv
 | **A return** | **1,970** | **565** | | **315** |
 
 The last column counts only cryptography, arithmetic, and the system calls and page faults that no design with TCP and TLS avoids. So a return is within twice its floor.
+The two columns are not of one sitting, and the host's speed varies. [Alternating runs](a-steady-page.md#a-return) put a return at 0.41 and 0.71 of 0.8.0's, so **the aim of a third is not shown to be met.**
 Steady service takes 0.36 of the core, where it took 0.52. The mesh has 0.1 of that.
 
 | Seconds after the restart | Phones in | The core |

@@ -75,6 +75,7 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [The newcomers of a second column's first sheet also count under the first column](first-helpers-count-as-residents.md)
 - [New codes count as old if their sheet has only newcomers and comes first](newcomers-sheet-comes-first.md)
 - [On some limited hosts, her offers still show a surge](offers-show-a-surge.md)
+- [A cut during her upload used up her probes](cut-uses-up-her-probes.md)
 
 ### Phones: clocks
 
@@ -643,6 +644,8 @@ These were fixed, or went with the design that had them. An entry may still call
 - [Three slips with two columns of the same groups](shared-columns-keep-old-groups.md)
 - [After a pause, an agent offered what had expired or been revoked meanwhile](short-pause-offers-revoked-copy.md)
 - [A used or withdrawn link said "Joining…" for ever](spent-link-says-joining.md)
+- [A new tenant was left out of the block that he was given](new-tenant-loses-her-block.md)
+- [An upload that had stopped held a phone for a minute](stopped-upload-holds-phone.md)
 
 ### Phones: clocks
 

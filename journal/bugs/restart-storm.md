@@ -107,5 +107,6 @@ the worst by 57 s. With light reads under 1% were. That was before phones [went 
 
 ## The sixth attempt
 
-[A return now costs under a third](../what-a-return-costs.md), and [the door keeps up](../a-door-that-keeps-up.md). The same 18,000 phones are back in 9 to 21 s, by how busy the host is, where 13 would do.
+[A return now costs about half](../a-steady-page.md#a-return), and [the door keeps up](../a-door-that-keeps-up.md). The same 18,000 phones are back in 9 to 21 s, by how busy the host is, where 13 would do.
 The two expected failures stay, since they fix a handshake's cost at a figure that no order of service can meet.
+On [separate machines](../an-eighth-of-the-city.md), the last of 250,000 phones was current after 15.2 s, and nothing was late.

@@ -80,6 +80,11 @@ impl Uplink {
         }
     }
 
+    pub fn with_loss_seed(self, seed: u64) -> Self {
+        let rng = StdRng::seed_from_u64(seed);
+        Self { rng, ..self }
+    }
+
     pub fn dial(&mut self, dial: usize, phone: usize, now_ms: u64) {
         let flow = Flow {
             phone,

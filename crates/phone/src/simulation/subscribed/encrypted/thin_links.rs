@@ -31,6 +31,7 @@ fn share_a_link(
     apart_ms: u64,
     cut_ms: Range<u64>,
     grace_ends_ms: u64,
+    loss_seed: u64,
 ) -> Outcome {
     read_encrypted();
     let mut world = following(1);
@@ -38,7 +39,7 @@ fn share_a_link(
         world.publish(1);
     }
     let mut trial = Trial::new(&world, 0);
-    trial.link.uplink = Some(Uplink::new(100_000_000, 500));
+    trial.link.uplink = Some(Uplink::new(100_000_000, 500).with_loss_seed(loss_seed));
     let wires = Rc::new(RefCell::new(trial.wires(&world, world.now_ms())));
     let (mut phones, mut late) = (Vec::new(), BTreeSet::new());
     for now_ms in (BEGINS_MS..world.now_ms()).step_by(STEP_MS as usize) {
@@ -89,14 +90,21 @@ impl Outcome {
 }
 
 /// The link needs 84 s for all of them, and they get twice that.
-fn open_phones(apart_ms: u64) -> Outcome {
-    share_a_link((BEGINS_MS, 84_000), apart_ms, 0..0, BEGINS_MS + 160_000)
+fn open_phones(apart_ms: u64, loss_seed: u64) -> Outcome {
+    let grace_ends_ms = BEGINS_MS + 160_000;
+    share_a_link(
+        (BEGINS_MS, 84_000),
+        apart_ms,
+        0..0,
+        grace_ends_ms,
+        loss_seed,
+    )
 }
 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn phones_that_are_opened_in_turn_get_through_a_shared_link_with_little_waste() {
-    let outcome = open_phones(140_000 / PHONES);
+    let outcome = open_phones(140_000 / PHONES, 0);
     outcome.assert_in_time("in turn");
     assert!(outcome.sent_bytes < 2 * ENTRY_BYTES);
 }
@@ -104,12 +112,21 @@ fn phones_that_are_opened_in_turn_get_through_a_shared_link_with_little_waste() 
 #[test]
 #[cfg_attr(not(feature = "slow"), ignore = "slow")]
 fn so_do_phones_that_are_opened_together() {
-    open_phones(0).assert_in_time("together");
+    open_phones(0, 0).assert_in_time("together");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow"), ignore = "slow")]
+#[should_panic(expected = "open bug: last-phones-on-a-full-link")]
+fn the_last_of_them_are_in_time_whichever_packets_are_lost() {
+    for loss_seed in 1..=28 {
+        open_phones(0, loss_seed).assert_in_time("open bug: last-phones-on-a-full-link");
+    }
 }
 
 /// All are served before the link becomes thin. It needs 30 s for a new handshake of each, and they get twice that.
 fn cut_the_link(cut_ms: Range<u64>) -> Outcome {
-    share_a_link((CUT_MS.start, 168_000), 0, cut_ms, CUT_MS.end + 60_000)
+    share_a_link((CUT_MS.start, 168_000), 0, cut_ms, CUT_MS.end + 60_000, 0)
 }
 
 #[test]
