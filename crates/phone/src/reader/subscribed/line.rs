@@ -631,12 +631,13 @@ impl Lines {
             let was_slow = line
                 .asked_ms
                 .is_some_and(|ms| reading.now_ms() > ms + PROMPT_MS);
-            // A link that passes nothing, and has lost no handshake, is cut. She must be dialling when it returns.
+            // A link that passes nothing, and has lost no handshake, is cut. Her upload's line outlasts that,
+            // so she must be dialling when it returns.
             let is_cut =
                 (self.open.values()).all(|it| Some(it.connection.heard_ms) <= line.asked_ms);
             match line.connection.heard_ms {
                 _ if !has_timed_out && !was_slow => {}
-                0 if is_cut && self.timeouts == 0 => {}
+                0 if is_cut && self.timeouts == 0 && self.upload().is_some() => {}
                 0 => self.unanswered += 1,
                 _ => self.timeouts += 1,
             }
