@@ -48,7 +48,7 @@ These are real processes on a busy machine, with 600 phones behind each shared l
 | Case | Before | After |
 | --- | --- | --- |
 | Opened together, on an uplink that needs 84 s | 340 served after 205 s, at 103 kB each | All after 140 to 160 s, at about 65 kB each. That is 30 kB a minute |
-| That link at half the rate, cut for 15 s | Full for 160 s | Full for about 45 s. Alerts were in time again after a minute, in every run |
+| That link at half the rate, cut for 15 s | Full for 160 s | Full for about 45 s. Alerts were in time again after a minute, but for [one in 1 run of 12](bugs/last-phones-on-a-full-link.md) |
 | A one-off run with five organizers on 128 kbit/s | No alert | 12 s, of which her question takes 10 |
 | An alert just after a join, on that link | 31 s | Under 1 s |
 | An alert that is saved as she returns to a backlog, on 64 kbit/s | Up to 53 s | 8.4 s |

@@ -4,7 +4,7 @@
 
 **Cause.** An overdue upload allows her three more dials, and then one a minute. The three were spent on the dead link, so she dialled nobody once it was back.
 
-**Fix.** A dial that nothing answers is not counted if no other line has heard anything since, and no handshake has been lost. On real processes, nine outages of 8 to 45 s on links of 128 kbit/s to 2 Mbit/s then cost 4.1 s at most.
+**Fix.** While she uploads, a dial that nothing answers is not counted if no other line has heard anything since, and no handshake has been lost. On real processes, nine outages of 8 to 45 s on links of 128 kbit/s to 2 Mbit/s then cost 4.4 s at most.
 
 A full link can look cut, so each rule was also tried on the simulated link that 60 phones share, with 28 seeds for its losses.
 
@@ -19,7 +19,8 @@ A full link can look cut, so each rule was also tried on the simulated link that
 
 Those differences are chance. The second and third rules failed on the seed that the tests use, and the fourth passed. So the choice among them shows nothing more than that none makes a full link worse.
 
-**Cost.** While her link is cut she dials twice in 5.5 s.
+**Cost.** While her link is cut she dials twice in 5.5 s. At first the rule held for phones with no upload too, and we narrowed it when 600 real phones on a shared link did worse after a cut.
+In that trial, one notification of about 920 was late in 2 of 7 runs with the wide rule, in 1 of 12 with the narrow one, and in none of 6 with neither. Those are too few to say what the narrow rule costs.
 
 **What is left.** After three outages in a row she blames her link, and took 12.6 s where 0.8.0 took 4.4. That was one run, before this fix.
 
