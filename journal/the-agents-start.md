@@ -64,8 +64,17 @@ These are single runs of c3e2902b by `benches/targets.sh`, on 32 cores that ran 
 | `city-languages` | 28.5 s | 25.4 s | 25.0 s | 23.7 s | **20 s is missed** |
 | `passed-on` | 14.3 s | 7.8 s | 7.3 s | 8 s | 10 s is met |
 
-The largest agent of `city-lists` adds 0.3 s by itself, so the other 0.6 s come with the rest of the load. The likely causes are 300 agents that start at once on one machine and one disk, and the 400 lone alerts, which the model lacks and which each take a page from a channel. That was not traced.
-Nor was the 1.7 s of `city-languages` over its limit. In `city-one` the live phones include those whose channels the lone alerts passed through, which may be why they are slower. The scaled uplink of `passed-on` is now 279 Mbit/s.
+Three later runs of d3a10e2b took turns with 0.8.0. All 600,400 notifications were right in each. The host kept the machine waiting for 338 core-seconds in the first run of 0.8.0, and for 4 at most in the others.
+
+| `city-lists` | 0.8.0 | Now |
+| --- | --- | --- |
+| p99 of all, s | 11.51, 9.09, 8.98 | 8.73, 8.82, 8.72 |
+| Median, s | 7.77, 6.32, 6.30 | 4.89, 4.90, 4.83 |
+| The largest process of agents, MiB | 1,084, 1,128, 1,045 | 1,518, 1,299, 1,310 |
+
+So the p99 gained only 0.3 s, and the median 1.4. The largest agent adds 0.3 s by itself, so the other 0.5 or 0.6 s come with the rest of the load.
+The likely cause is that 300 agents share one disk: [a slice](an-eighth-of-the-city.md#where-the-time-goes) took 0.5 s longer with its stores on a disk than in memory. The 400 lone alerts, which the model lacks, also take a page from a channel each.
+We did not trace the 1.7 s of `city-languages` over its limit. In `city-one` the live phones include those whose channels the lone alerts passed through, which may be why they are slower. The scaled uplink of `passed-on` is now 279 Mbit/s.
 
 ## Wrong guesses, and what was left
 

@@ -76,6 +76,7 @@ Most have a test that is expected to fail. [Known issues](../../docs/known-issue
 - [New codes count as old if their sheet has only newcomers and comes first](newcomers-sheet-comes-first.md)
 - [On some limited hosts, her offers still show a surge](offers-show-a-surge.md)
 - [A cut during her upload used up her probes](cut-uses-up-her-probes.md)
+- [The last phones on a full link can be late](last-phones-on-a-full-link.md)
 
 ### Phones: clocks
 
