@@ -166,9 +166,10 @@ export const showFollowing = coalesced($("section", "screen-following"), async (
 
 /** @param {Desk | null} it */
 async function openRule(it) {
-  /** @type {[{name: string}[], string[]]} */
-  const [groups, fields] = await Promise.all([get("groups"), get("fields")]);
-  const rule = it?.rule ?? USUAL;
+  /** @type {[{name: string}[], string[], Following]} */
+  const [groups, fields, { desks }] = await Promise.all([get("groups"), get("fields"), get("following")]);
+  // The card may be older than the rule, and saving would then undo the last change.
+  const rule = (desks.find((known) => known.desk === it?.desk) ?? it)?.rule ?? USUAL;
   // A name that nobody has any more stays chosen, or saving would quietly widen the rule.
   const choices = (/** @type {string[]} */ names, /** @type {string | null} */ chosen) =>
     [...new Set([...names, ...(chosen === null ? [] : [chosen])])].map((name) => [name, name]);
