@@ -92,6 +92,8 @@ step("a second invitation from the desk keeps her rule", async () => {
 
 step("she lets alerts go by themselves, and then ends the rule", async () => {
   await button("Change the rule: Safety desk").click();
+  // `uncheck` does not wait for a box that the closed form has left unchecked.
+  await button("Save the rule").waitFor();
   await page.getByLabel("Each alert waits for me").uncheck();
   await button("Save the rule").click();
   await see("Its alerts (safety, eviction) go to everyone by themselves, up to 20 an hour.");
